@@ -4,7 +4,7 @@ summary: "Repair had no room for saved blocks of a slow chain, and did not end."
 
 # Bug 198: Repair had no room for saved blocks of a slow chain
 
-**Fixed in part.** No bundle was lost, and the count was true. But the operator could not replace the next disk for a day.
+**Fixed.** No bundle was lost, and the count was true. But the operator could not replace the next disk for a day.
 
 **How it showed.** A chain that may make one block a day had 16 versions of its next block saved, with two rolling restarts in between. A wiped validator restored 12, and stayed in doubt. Nobody lied.
 
@@ -23,3 +23,8 @@ About half of the honest validators have then found room for that block, so liar
 `a_saved_block_without_room_is_restored_although_a_third_deny_it` is expected to fail. A third and one listers are then all that an honest block has, and they are also what the attack above has.
 
 **Who found it.** A tester of the core, on real processes.
+
+## With held records
+
+[The rate is now enforced once,](ticks-and-records.md) when a block gets its record, and repair restores every record. Blocks over the rate wait for theirs, and their holders go on voting.
+`more_blocks_than_a_chain_has_room_for_are_all_restored` saves 150 in three bursts, and then replaces every disk.

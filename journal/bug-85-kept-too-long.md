@@ -72,3 +72,10 @@ So neither a new disk nor one that was switched off serves a bundle for longer t
 - Let the operator vouch for the length of an outage, or take it from a signed time service.
 
 **The tests** are in `sim/tests/retention/kept_too_long.rs`. They keep the old demands, and all but one are expected to fail. So is the case `expiry_after_an_outage` of `testing/promises/cases.py`, on real processes.
+
+## With the relay chain's clock
+
+[Chunks now go by the floor](ticks-and-records.md), which also replaced the ages that peers vouched for. A restored chunk goes with the others, and so does one on a disk that was switched off.
+Three of the tests that were expected to fail now hold as part of `retention.rs`, and a fourth in a new form.
+
+What is left has no fix: a time in which over a third are switched off looks exactly like clocks that jumped. A new disk also still keeps the proofs that it restores for two whole days.

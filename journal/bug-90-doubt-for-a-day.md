@@ -25,3 +25,8 @@ No rule of repair can end that doubt. Say that `data_chunks` − 1 validators gi
 an honest holder behind a slow link, and `faulty` of the deniers signed and lie. The messages are the same, and in the second case "done" lets the operator destroy a saved block.
 What would tell them apart is a second round, in which two thirds store the certificate before any client is told "saved". A block whose certificate none of two thirds can show could then be given up.
 That doubles the signatures and syncs of saving, and changes the proof that clients check. It has not been tried, since the bug costs only time.
+
+## With held records
+
+[Only a block with a record can now leave a doubt](ticks-and-records.md), and that takes the votes of a third and one. After a plain restart it counts as `chunks_unsure`, and `chunks_missing` is 0.
+On a disk that has lost data it still counts as missing. That has no fix: with the liars silent, a saved block whose holders are slow looks the same.

@@ -539,3 +539,26 @@ Each was changed after it failed. Nobody else has read these yet.
 | The rule `valid`; the acts `ageing` and `freeing` | Looser, with reason. The first trusts a server's `outgoing`, and the others excuse a 503 for a tip's proof while the network is unsettled. |
 | `full_size.rs` in the simulator | Inventories are no longer scaled with bundles, so scaled runs became cheaper. |
 | `unbeaten`, paused workers, the carry-over's two, `Events::open`, the gateway's other two, and the run with a free event loop | As strict. |
+
+## With ticks and records
+
+[Inventories, disk epochs and vouched ages are gone](ticks-and-records.md). No limit on a wait and no seed was changed, except where a row says so. Nobody else has read these yet.
+
+| old test | why | now |
+|---|---|---|
+| The unit tests of `inventories`, `unruled`, `hearsay` and `chunks/tests/proof.rs` | They tested the removed mechanisms. | `repair/chunks/tests.rs` has the same questions for records: not done before old votes lapse, while a page or a chunk is missing, or on denials from before. `ticks/tests.rs` and the relay's `ticks.rs` test the rest. |
+| `a_block_that_a_start_cannot_restore_keeps_counting…` | Bug 90 asks for `chunks_missing` 0 after a restart. | **Weaker by design:** a block with only a held record counts as unsure 30 s after the old votes have lapsed. One with a ruling still counts as missing. |
+| `repair_is_not_done_while_no_inventory_arrives`, `a_false_inventory_hides_no_real_block`, `endless_empty_pages…`, `a_chunk_that_a_spot_check_found…` | No inventories. | No page arrives; pages are false or come one at a time. There are no spot checks. |
+| `endless_blocks_that_were_never_saved…` | A liar alone can name no block now. | A producer and a liar make a held record each second. **The limit is 90 s, and was 60:** it includes the wait for old votes. |
+| `a_sample_of_inventories_is_enough_neither…`, `done_needs_its_proof_after_the_folder…` | The same. | Thirteen of 22 deny the chunk and eight are silent. The restart is now on a copy that lacks it. |
+| `inventions.rs` | The same. | The liars vote for held records, and give chunks to an honest validator. It watches for 45 s, not 15. |
+| Tests that kept a validator from restoring by dropping inventories | The same. | They drop its repair's requests for chunks, or the votes for the record. |
+| Tests in `retention.rs`, `forgotten.rs` and `old_proofs.rs` that relied on a chunk outliving the others | Bug 85. | Restored and switched-off holders must now free it too. Where the test needs a last holder, a liar sends the chunk again. `a_chunk_that_outlives_its_proof…` drops the votes for the clock. |
+| `vouched_ages.rs` | No ages are asked for. | The liars vote for false steps of the clock. One false age too many must now give the right answer, which it did not have to. |
+| `the_founding_start_ends_no_epoch…`, `a_block_that_is_being_saved_when_a_disk_is_replaced…` | No epochs. | Done must come after the old votes' lapse; the second waits for the fence's nonce. |
+| `a_new_disk_is_not_done_while_no_other_reads` | It read `in_doubt`, which counted inventories. | It demands that `missing` stays above 0. |
+| `bounds_that_outlast_their_stores_age_nothing` | Chunks no longer go by running time, and fill one segment here. | It takes the last segment of both chunks and verdicts. Seven more blocks give it verdicts. |
+| `a_liar_who_replays_nonces_fences_nobody` | A new disk is done only when the old one's votes have lapsed. | It must still vote within 20 s. **Its repair has 40 s more.** |
+| `a_restart_does_not_forget_how_long_a_stall_has_lasted` | Its two backers' chunks made a held record, so repair brought the chunk. | The chunk is sent with no backer. |
+| Three tests in `floods.rs` | Backers now ask for votes by themselves, a restart ends free votes, and repair waits for old votes. | Those asks are dropped, 40 s replace the restarts, and the flood of lookups begins after the wait. The counts are the same. |
+| `commitments_come_ahead_of_need_and_the_state_stays_small` | The state has a page of records. | It bounds that page apart. |

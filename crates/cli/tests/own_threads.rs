@@ -94,11 +94,7 @@ struct StuckLoop;
 
 impl Seams for StuckLoop {
     fn network(&mut self, _: &Parts, mut network: lattice_net::Network) -> lattice_net::Network {
-        let lookup = Message::Lookup {
-            nonce: 0,
-            query: Query::Block(BlockId([0; 32])),
-            is_for_repair: false,
-        };
+        let lookup = Message::Lookup { nonce: 0, query: Query::Block(BlockId([0; 32])) };
         let (peer, inbox) = tokio::sync::mpsc::channel(1);
         thread::spawn(move || {
             while peer.blocking_send((1, encode(&lookup).into())).is_ok() {

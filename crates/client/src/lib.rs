@@ -78,8 +78,8 @@ struct Shared {
     /// Sockets for surveys' other requests. A survey takes all that it may need before it begins.
     surveying: Semaphore,
     turns: sizes::Turns,
-    /// A period whose certificates were recent, and when that was asked.
-    recent_period: Mutex<Option<(u64, Instant)>>,
+    /// A tick whose certificates were recent, and when that was asked.
+    recent_tick: Mutex<Option<(u64, Instant)>>,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -104,7 +104,7 @@ impl Client {
             overdue: Semaphore::new(validator_set.thresholds().faulty()),
             surveying: Semaphore::new(config.survey_sockets),
             turns: sizes::Turns::new(validator_set.thresholds().size()),
-            recent_period: Mutex::default(),
+            recent_tick: Mutex::default(),
             validator_set,
             http: http(),
             reads: pool(),

@@ -1,10 +1,10 @@
 //! Whether a saved certificate is recent.
 //!
-//! Its chunks' day counts from its period, and its signatures hold for ever. So a lying backer can
+//! Its chunks' day counts from its tick, and its signatures hold for ever. So a lying backer can
 //! show an old one again, or complete one from old votes, when the chunks are gone or about to go.
 
 use crate::{Client, Code, Error, quorum_query::Denials};
-use lattice_protocol::SavedCertificate;
+use lattice_protocol::{SavedCertificate, VOTE_TICKS};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -13,23 +13,22 @@ use tokio::time::Instant;
 const GRACE_SHARE: u64 = 96;
 
 impl Client {
-    /// `Ok` if a third and one, who are synced, have not come far past the certificate's period.
+    /// `Ok` if a third and one, who are synced, have not come far past the certificate's tick.
     /// It is `stale` if a third and one have.
     pub async fn confirm_recent(&self, saved: &SavedCertificate) -> Result<(), Error> {
         let params = self.validator_set().params();
         let grace_ms = params.retention_ms / GRACE_SHARE;
-        let covers = |(period, asked): (u64, Instant)| {
-            period <= saved.period && asked.elapsed() < Duration::from_millis(grace_ms)
+        let covers = |(tick, asked): (u64, Instant)| {
+            tick <= saved.tick && asked.elapsed() < Duration::from_millis(grace_ms)
         };
-        if self.0.recent_period.lock().is_some_and(covers) {
+        if self.0.recent_tick.lock().is_some_and(covers) {
             return Ok(());
         }
-        let lapses_at = saved.period.saturating_add(2).saturating_mul(params.period_heights);
-        let too_high = lapses_at.saturating_add(grace_ms / u64::from(params.block_time_ms.max(1)));
+        let too_high = saved.tick.saturating_add(VOTE_TICKS + 1 + grace_ms / params.tick_ms());
         let ask = |at| async move {
             match self.status(at).await? {
                 status if !status.synced => Err(Code::NotSynced.because("it is not synced").into()),
-                status => Ok(status.height < too_high),
+                status => Ok(status.validator.is_none_or(|own| own.tick < too_high)),
             }
         };
         let (asked, certain) = (Instant::now(), self.certain());
@@ -44,7 +43,7 @@ impl Client {
                 .because("the certificate is old, and so are its chunks")
                 .into());
         }
-        *self.0.recent_period.lock() = Some((saved.period, asked));
+        *self.0.recent_tick.lock() = Some((saved.tick, asked));
         Ok(())
     }
 }

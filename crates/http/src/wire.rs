@@ -246,11 +246,17 @@ pub struct ValidatorStatus {
     /// `starting`, `fenced`, `behind` or `voting`.
     pub mode: String,
     pub peers: usize,
+    /// The relay chain's tick, by which saved certificates lapse.
+    #[serde(default)]
+    pub tick: u64,
     /// Blocks that are included and have not ended.
     pub pending: usize,
     /// Zero once repair is done, and the next validator's disk may be replaced.
     pub chunks_missing: u64,
-    /// How much of `chunks_missing` only other validators' answers can settle.
+    /// Chunks that it lacks of blocks that were never included, and may never have been saved.
+    #[serde(default)]
+    pub chunks_unsure: u64,
+    /// How many of those are also in `chunks_missing`, because this disk may have held them.
     #[serde(default)]
     pub inventories_in_doubt: u64,
     pub chunks_restored: u64,

@@ -15,9 +15,10 @@ use std::{
 };
 
 /// The folders of the stores that only append, and that can write their records again.
-pub const STORES: [(&str, Format); 6] = [
+pub const STORES: [(&str, Format); 7] = [
     ("chunks", format::CHUNKS),
     ("archive", format::RULINGS),
+    ("records", format::RECORDS),
     ("verdicts", format::VERDICTS),
     ("log-blocks", format::RELAY_ARCHIVE),
     ("log-snapshots", format::SNAPSHOT),

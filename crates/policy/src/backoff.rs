@@ -17,15 +17,6 @@ impl Backoff {
     pub fn pause_ms(self, earlier: u32) -> u64 {
         self.first_ms.saturating_mul(2_u64.saturating_pow(earlier)).min(self.longest_ms)
     }
-
-    pub fn longest_ms(self) -> u64 {
-        self.longest_ms
-    }
-
-    /// Whether the first `pauses` add up to `total_ms` or more.
-    pub fn outlasts(self, pauses: u32, total_ms: u64) -> bool {
-        (0..pauses).map(|earlier| self.pause_ms(earlier)).fold(0, u64::saturating_add) >= total_ms
-    }
 }
 
 #[cfg(test)]
@@ -35,6 +26,5 @@ mod tests {
         let backoff = super::Backoff::new(100, 500);
         let pauses = [0, 1, 2, 3, u32::MAX].map(|earlier| backoff.pause_ms(earlier));
         assert_eq!(pauses, [100, 200, 400, 500, 500]);
-        assert!(backoff.outlasts(4, 1200) && !backoff.outlasts(4, 1201));
     }
 }

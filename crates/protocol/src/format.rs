@@ -22,9 +22,10 @@ pub const FIRST_GATEWAY_DISK: Format = Format::new("gateway's data directory", 2
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
 pub const SNAPSHOT: Format = Format::new("snapshot", 3);
-pub const CHUNKS: Format = Format::new("store of chunks", 3);
+pub const CHUNKS: Format = Format::new("store of chunks", 4);
+pub const RECORDS: Format = Format::new("store of records", 1);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
-pub const RULINGS: Format = Format::new("archive of rulings", 3);
+pub const RULINGS: Format = Format::new("archive of rulings", 4);
 
 /// A format, and the only version of it that this software reads and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

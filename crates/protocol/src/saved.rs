@@ -8,75 +8,52 @@ use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-fn message(validator_set: &ValidatorSet, block: &BlockId, period: u64, epoch: u32) -> bls::Hashed {
-    validator_set.hashed("receipt", &(block, period, epoch))
+fn message(validator_set: &ValidatorSet, block: &BlockId, tick: u64) -> bls::Hashed {
+    validator_set.hashed("receipt", &(block, tick))
 }
 
 /// "My chunk of this block is on my disk." The sender of the message is its signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct AvailabilityVote {
     pub block: BlockId,
-    pub period: u64,
-    /// The signer's disk epoch. Votes of different epochs do not add up, so those of a lost disk
-    /// stop counting (R3).
-    pub epoch: u32,
+    /// It lapses soon after this, so that no vote outlives the disk that it vouches for (R3).
+    pub tick: u64,
     pub signature: PartialSignature,
 }
 
 impl AvailabilityVote {
-    /// A vote from before any disk was lost.
     pub fn new(
         validator_set: &ValidatorSet,
         keys: &ValidatorKeys,
         block: BlockId,
-        period: u64,
+        tick: u64,
     ) -> Self {
-        Self::in_epoch(validator_set, keys, block, period, 0)
-    }
-
-    pub fn in_epoch(
-        validator_set: &ValidatorSet,
-        keys: &ValidatorKeys,
-        block: BlockId,
-        period: u64,
-        epoch: u32,
-    ) -> Self {
-        let message = message(validator_set, &block, period, epoch);
-        Self { block, period, epoch, signature: bls::sign(&keys.seed.voting(), &message).into() }
+        let message = message(validator_set, &block, tick);
+        Self { block, tick, signature: bls::sign(&keys.seed.voting(), &message).into() }
     }
 }
 
-/// Availability votes for one block, period and disk epoch.
+/// Availability votes for one block and tick.
 #[derive(Clone, Debug)]
 pub struct AvailabilityVotes {
     block: BlockId,
-    period: u64,
-    epoch: u32,
+    tick: u64,
     pub signatures: Partials,
 }
 
 impl AvailabilityVotes {
-    /// For votes from before any disk was lost.
-    pub fn new(block: BlockId, period: u64) -> Self {
-        Self::in_epoch(block, period, 0)
+    pub fn new(block: BlockId, tick: u64) -> Self {
+        Self { block, tick, signatures: Partials::default() }
     }
 
-    pub fn in_epoch(block: BlockId, period: u64, epoch: u32) -> Self {
-        Self { block, period, epoch, signatures: Partials::default() }
+    pub fn tick(&self) -> u64 {
+        self.tick
     }
 
-    pub fn epoch(&self) -> u32 {
-        self.epoch
-    }
-
-    pub fn period(&self) -> u64 {
-        self.period
-    }
-
-    /// Keeps `availability_vote` if it is for this block, period and epoch.
+    /// Keeps `availability_vote` if it is for this block and tick.
     pub fn add(&mut self, signer: ValidatorIndex, availability_vote: &AvailabilityVote) {
-        let AvailabilityVote { block, period, epoch, signature } = *availability_vote;
-        if (block, period, epoch) == (self.block, self.period, self.epoch) {
+        let AvailabilityVote { block, tick, signature } = *availability_vote;
+        if (block, tick) == (self.block, self.tick) {
             self.signatures.add(signer, signature);
         }
     }
@@ -96,15 +73,14 @@ impl AvailabilityVotes {
     ) -> Result<SavedCertificate, Sifted> {
         let signed = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
         let needed = validator_set.thresholds().two_thirds().saturating_sub(signed.len());
-        let message = message(validator_set, &self.block, self.period, self.epoch);
+        let message = message(validator_set, &self.block, self.tick);
         let key = |signer| validator_set.voting_key(signer).copied();
         self.signatures.combine(&message, key, (needed, &signed), |parts| {
             let mut points: Vec<_> = parts.iter().map(|part| part.1).collect();
             points.extend(earlier.and_then(|earlier| earlier.signature.point()));
             let sum = (!points.is_empty()).then(|| points.add())?;
             let certificate = SavedCertificate {
-                period: self.period,
-                epoch: self.epoch,
+                tick: self.tick,
                 signers: signed.iter().chain(parts.iter().map(|part| part.0)).collect(),
                 signature: BlsSignature(sum.to_signature().compress()),
             };
@@ -127,9 +103,7 @@ impl AvailabilityVotes {
     BorshSchema,
 )]
 pub struct SavedCertificate {
-    pub period: u64,
-    /// The disk epoch of all its votes. Any will do: it is the signers who leave an old one behind.
-    pub epoch: u32,
+    pub tick: u64,
     pub signers: Signers,
     pub signature: BlsSignature,
 }
@@ -163,9 +137,8 @@ pub(crate) fn by_signers(
 ) -> Result<Vec<bls::ByOneKey>, BadSignature> {
     let thresholds = validator_set.thresholds();
     let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
-    for (block, SavedCertificate { period, epoch, signers, signature }) in all {
-        let signed =
-            (message(validator_set, block, *period, *epoch), signature.point().ok_or(BAD)?);
+    for (block, SavedCertificate { tick, signers, signature }) in all {
+        let signed = (message(validator_set, block, *tick), signature.point().ok_or(BAD)?);
         match groups.iter_mut().find(|group| group.0 == signers) {
             Some(group) => group.1.push(signed),
             None if signers.fits(thresholds) && signers.len() >= thresholds.two_thirds() => {

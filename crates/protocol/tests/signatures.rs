@@ -38,7 +38,7 @@ fn thresholds_at_600() {
 }
 
 #[test]
-fn a_saved_certificate_takes_two_thirds_and_fits_one_block_and_period() {
+fn a_saved_certificate_takes_two_thirds_and_fits_one_block_and_tick() {
     let (validator_set, keys) = network(9, 1);
     assert_eq!(
         availability_votes(&validator_set, &keys[..5], BLOCK)
@@ -51,8 +51,7 @@ fn a_saved_certificate_takes_two_thirds_and_fits_one_block_and_period() {
         availability_votes(&validator_set, &keys[..6], BLOCK).certify(&validator_set).unwrap();
     assert!(saved.check(&validator_set, &BLOCK).is_ok());
     assert!(saved.check(&validator_set, &BlockId([8; 32])).is_err());
-    assert!(SavedCertificate { period: 4, ..saved.clone() }.check(&validator_set, &BLOCK).is_err());
-    assert!(SavedCertificate { epoch: 1, ..saved.clone() }.check(&validator_set, &BLOCK).is_err());
+    assert!(SavedCertificate { tick: 4, ..saved.clone() }.check(&validator_set, &BLOCK).is_err());
     let inflated = SavedCertificate { signers: (0..7).collect(), ..saved };
     assert!(inflated.check(&validator_set, &BLOCK).is_err());
 }
@@ -74,10 +73,7 @@ fn bad_availability_votes_are_named() {
     let (validator_set, keys) = network(9, 3);
     let mut all = availability_votes(&validator_set, &keys[..7], BLOCK);
     all.add(7, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
-    all.add(
-        8,
-        &AvailabilityVote { block: BLOCK, period: 3, epoch: 0, signature: PartialSignature::ZERO },
-    );
+    all.add(8, &AvailabilityVote { block: BLOCK, tick: 3, signature: PartialSignature::ZERO });
     assert_eq!(all.certify(&validator_set).unwrap_err().bad, [8, 7]);
 }
 
@@ -230,8 +226,7 @@ fn a_new_forgery_before_every_try_spoils_only_the_first() {
     }
     let signature = AvailabilityVote::new(&validator_set, &keys[0], BlockId::ZERO, 0).signature;
     let failed = |liar: &u16| {
-        availability_votes
-            .add(21 + liar, &AvailabilityVote { block: BLOCK, period: 3, epoch: 0, signature });
+        availability_votes.add(21 + liar, &AvailabilityVote { block: BLOCK, tick: 3, signature });
         availability_votes
             .certify(&validator_set)
             .is_err_and(|sifted| availability_votes.signatures.learn(&sifted))

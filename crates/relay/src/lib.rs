@@ -31,7 +31,6 @@ mod commitments;
 mod credit;
 mod disputes;
 mod draft;
-mod epochs;
 mod event;
 mod finality;
 #[cfg(feature = "testing")]

@@ -95,7 +95,7 @@ pub enum Rejection {
     NoTicket(ValidatorIndex),
     #[error("it needs two different backers of this block, in good standing, from the group")]
     WrongBackers,
-    #[error("the saved certificate is older than the last period")]
+    #[error("the votes of the saved certificate have lapsed")]
     SavedTooLongAgo,
     #[error("the order is not signed with the {0}'s key")]
     Unauthorised(&'static str),

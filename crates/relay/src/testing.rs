@@ -205,11 +205,11 @@ impl Net {
     }
 
     /// A certificate from the first `two_thirds` validators.
-    pub fn saved(&self, block: BlockId, period: u64) -> SavedCertificate {
-        let mut availability_votes = AvailabilityVotes::new(block, period);
+    pub fn saved(&self, block: BlockId, tick: u64) -> SavedCertificate {
+        let mut availability_votes = AvailabilityVotes::new(block, tick);
         for (v, keys) in (0..).zip(&self.keys[..self.validator_set.thresholds().two_thirds()]) {
             availability_votes
-                .add(v, &AvailabilityVote::new(&self.validator_set, keys, block, period));
+                .add(v, &AvailabilityVote::new(&self.validator_set, keys, block, tick));
         }
         availability_votes.certify(&self.validator_set).expect("enough good receipts")
     }
@@ -220,7 +220,7 @@ impl Net {
         Candidate {
             header: self.sign(header),
             backings: [group[0], group[1]].map(|backer| self.backing(backer, id)),
-            saved: self.saved(id, self.state.period()),
+            saved: self.saved(id, self.state.tick()),
         }
     }
 

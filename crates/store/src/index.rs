@@ -142,6 +142,10 @@ impl Index {
         self.lost.keys()
     }
 
+    pub fn lost_until(&self, key: &Key) -> Option<u64> {
+        self.lost.get(key).copied()
+    }
+
     /// Forgets a damaged record, and remembers that it is lost.
     pub fn lose(&mut self, key: &Key) {
         self.losses += 1;

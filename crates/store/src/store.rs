@@ -233,6 +233,11 @@ impl SegmentStore {
         (index.lost().take(limit).copied().collect(), index.lost().len())
     }
 
+    /// The deadline of a key that is [`lost`](Self::lost).
+    pub fn lost_until(&self, key: Key) -> Option<u64> {
+        self.shared.index.lock().lost_until(&key)
+    }
+
     /// A number that rises with each record that damage takes, and never falls while it is open.
     pub fn losses(&self) -> u64 {
         self.shared.index.lock().losses

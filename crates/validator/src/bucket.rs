@@ -44,7 +44,6 @@ struct Charged {
 pub struct ChainBuckets {
     buckets: BTreeMap<ChainName, Charged>,
     spare_bursts: u64,
-    is_for_repair: bool,
 }
 
 impl ChainBuckets {
@@ -53,11 +52,6 @@ impl ChainBuckets {
     /// another block, and then none is saved.
     pub fn for_holders() -> Self {
         Self { spare_bursts: 1, ..Self::default() }
-    }
-
-    /// Repair takes blocks that were saved under earlier terms, so it goes by the most lenient.
-    pub fn for_repair() -> Self {
-        Self { is_for_repair: true, ..Self::default() }
     }
 
     /// How long until this producer may bring another block.
@@ -80,17 +74,14 @@ impl ChainBuckets {
     fn bucket(&self, chain: &Chain) -> Bucket {
         let Some(last) = self.buckets.get(&chain.name) else { return Bucket::default() };
         let (_, burst_ms) = self.terms(chain);
-        let is_shallower = burst_ms < last.burst_ms && !self.is_for_repair;
+        let is_shallower = burst_ms < last.burst_ms;
         let most = if is_shallower { last.at + 2 * burst_ms } else { u64::MAX };
         Bucket { full_at: last.bucket.full_at.min(most) }
     }
 
     /// The price of a block, and that of a little more than the chain's burst.
     fn terms(&self, chain: &Chain) -> (u64, u64) {
-        let (interval_ms, burst) = match self.is_for_repair {
-            true => (chain.shortest_interval_ms, chain.largest_burst),
-            false => (chain.interval_ms, chain.burst),
-        };
+        let (interval_ms, burst) = (chain.interval_ms, chain.burst);
         let price = u64::from(interval_ms).div_ceil(2);
         (price, price * (u64::from(burst) + 2))
     }

@@ -57,7 +57,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
         golden.value("chunk message", &Message::Chunk { block, chunk: encoding.chunk(6) });
         let chunk = code.prove(&encoding.root(), bundle.len(), encoding.chunk(6)).unwrap();
         let ages = Ages::frozen(params);
-        Chunks::new(chunks, archive.clone(), ages.clone())
+        Chunks::new(chunks, archive.clone())
             .hold(record.header.clone(), chunk, 9, 5)
             .await
             .unwrap();
@@ -77,7 +77,7 @@ fn chunks_verdicts_and_rulings_are_as_pinned() {
     });
 }
 
-/// The running time's record, a segment that names its run, and the messages about ages.
+/// The running time's record, and a segment that names its run.
 #[test]
 fn ages_and_runs_are_as_pinned() {
     deterministic::Runner::default().start(async |context| {
@@ -109,10 +109,6 @@ fn ages_and_runs_are_as_pinned() {
         let (file, len, _) = disk.open_versioned(name, &segment, any).await.unwrap();
         let bytes = file.read_at(0, len as usize, ReadOptions::default()).await.unwrap();
         golden.bytes("archive: first segment", bytes.coalesce().as_ref());
-
-        golden.value("ask ages message", &Message::AskAges);
-        let heights = std::array::from_fn(|age| 50 - age as u64);
-        golden.value("ages message", &Message::Ages(Box::new(heights)));
         golden.check("ages.txt");
     });
 }

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Late, Level, Nonce, Serial, Signed, SigningKey, TicketCommitment,
+    BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment,
     Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
@@ -165,19 +165,13 @@ impl Signer {
     }
 
     /// R3.
-    pub fn availability_vote(&self, held: &Held, period: u64, epoch: u32) -> AvailabilityVote {
-        AvailabilityVote::in_epoch(&self.validator_set, &self.keys, held.block(), period, epoch)
+    pub fn availability_vote(&self, held: &Held, tick: u64) -> AvailabilityVote {
+        AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), tick)
     }
 
     /// R3. No two attestations contradict each other.
     pub fn attest(&self, attestation: Attestation) -> AttestationVote {
         attestation.vote(&self.validator_set, &self.keys)
-    }
-
-    /// Begins a new disk epoch (R3). It lifts no fence.
-    pub fn loss_notice(&self, number: u64, nonce: Digest) -> Signed<Nonce> {
-        let nonce = Nonce { validator: self.me, number, nonce };
-        Signed::new(&self.validator_set, &self.identity, nonce)
     }
 
     // Ticket commitments, assignments and shares are functions of the keys alone, so they cannot

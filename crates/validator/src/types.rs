@@ -145,11 +145,12 @@ impl Known {
 /// How far the restoring of missing chunks has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// Chunks and proofs known to be missing, plus peers' inventories still to be read. Zero means done.
+    /// Chunks and proofs known to be missing, plus one while more may yet be found. Zero means done.
     pub missing: u64,
-    /// How many of `missing` are inventories that only other validators' answers can settle. Repair
-    /// has then done all that it can, but a block that was saved and never included may be missing.
+    /// How many of `missing` are also `unsure`. Repair has then done all that it can.
     pub in_doubt: u64,
+    /// Chunks that it lacks of blocks that were never included, and may never have been saved.
+    pub unsure: u64,
     pub restored: u64,
 }
 

@@ -41,7 +41,7 @@ impl FullSize {
                 return frame + all.into_iter().map(|one| self.of_bulk(&one.into())).sum::<usize>();
             }
             Ok(Message::Rebuilt { record, chunk }) => (record.header.body.id(), chunk),
-            Ok(Message::Proofs(_) | Message::Inventory { .. }) => return bytes.len(),
+            Ok(Message::Proofs(_) | Message::Pages(_)) => return bytes.len(),
             // Counting all of it means that a new kind of message cannot look cheaper than it is.
             _ => return bytes.len() * self.scale,
         };

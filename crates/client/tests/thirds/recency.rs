@@ -7,7 +7,7 @@ use axum::{
 };
 use lattice_client::{
     Client, Code, Progress,
-    wire::{HandInStep, NodeStatus},
+    wire::{HandInStep, NodeStatus, ValidatorStatus},
 };
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn height_after(time: Duration) -> u64 {
-    time.as_millis() as u64 / u64::from(NETWORK.validator_set.params().block_time_ms)
+fn tick_after(time: Duration) -> u64 {
+    time.as_millis() as u64 / NETWORK.validator_set.params().tick_ms()
 }
 
-/// Every backer gives the same certificate of period 0.
-fn replaying(liars_height: u64, truth: impl Fn() -> NodeStatus + Send + Sync + 'static) -> Client {
+/// Every backer gives the same certificate of tick 0.
+fn replaying(liars_tick: u64, truth: impl Fn() -> NodeStatus + Send + Sync + 'static) -> Client {
     let candidate = NETWORK.net.candidate(NETWORK.draft(NETWORK.info.included, 8).header.body);
     let line = serde_json::to_string(&HandInStep::Saved(Box::new(candidate))).unwrap() + "\n";
     let answer = move |status: NodeStatus, path: &[&str]| -> Response {
@@ -32,11 +32,15 @@ fn replaying(liars_height: u64, truth: impl Fn() -> NodeStatus + Send + Sync + '
         }
     };
     let lie = answer.clone();
-    among_liars(move |_, path| lie(at(liars_height), path), move |_, path| answer(truth(), path))
+    among_liars(move |_, path| lie(at(liars_tick), path), move |_, path| answer(truth(), path))
 }
 
-fn at(height: u64) -> NodeStatus {
-    NodeStatus { height, synced: true, ..Default::default() }
+fn at(tick: u64) -> NodeStatus {
+    NodeStatus {
+        validator: Some(ValidatorStatus { tick, ..Default::default() }),
+        synced: true,
+        ..Default::default()
+    }
 }
 
 async fn is_reported_saved(client: &Client) -> bool {
@@ -49,7 +53,7 @@ async fn is_reported_saved(client: &Client) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_certificate_that_is_shown_again_is_not_reported() {
-    assert!(!is_reported_saved(&replaying(0, || at(height_after(20 * HOUR)))).await);
+    assert!(!is_reported_saved(&replaying(0, || at(tick_after(20 * HOUR)))).await);
     assert!(!is_reported_saved(&replaying(0, NodeStatus::default)).await, "nobody is synced");
     assert!(is_reported_saved(&replaying(u64::MAX, || at(5))).await);
 }
@@ -57,7 +61,7 @@ async fn an_old_certificate_that_is_shown_again_is_not_reported() {
 #[tokio::test(start_paused = true)]
 async fn a_certificate_that_was_recent_once_does_not_stay_so() {
     let start = Instant::now();
-    let client = replaying(0, move || at(height_after(start.elapsed())));
+    let client = replaying(0, move || at(tick_after(start.elapsed())));
     assert!(is_reported_saved(&client).await);
     sleep(HOUR / 2).await;
     assert!(!is_reported_saved(&client).await);

@@ -6,8 +6,8 @@ use crate::{
     testing::{Net, chain, rules},
 };
 use lattice_protocol::{
-    AvailabilityVote, BeaconShare, ChainUpdate, Entry, Registration, RelayBlock, ValidatorIndex,
-    Verdict,
+    Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, Registration, RelayBlock,
+    ValidatorIndex, Verdict,
 };
 
 /// Enough validators for the draw to matter, and a multiple of three.
@@ -82,6 +82,17 @@ fn dispute(golden: &mut Golden, net: &mut Net) {
     proof(golden, net, "proof of invalidity", &applied);
 }
 
+fn ticks(golden: &mut Golden, net: &mut Net) {
+    let held = Attestation::Held { tick: 1, chain: chain(0), block: net.header(&chain(0), 1).id() };
+    let clock = Attestation::Clock { from_ms: 0, to_ms: 480_000 };
+    for (name, it) in [("tick", Attestation::Tick { number: 1 }), ("clock", clock), ("held", held)]
+    {
+        let entry = net.attested(it);
+        step(golden, net, name, &[entry]);
+    }
+    golden.value("page of records", &**net.state.records());
+}
+
 #[test]
 fn ids_statements_roots_and_proofs_are_as_pinned() {
     let mut golden = Golden::default();
@@ -95,5 +106,6 @@ fn ids_statements_roots_and_proofs_are_as_pinned() {
     chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
     dispute(&mut golden, &mut net);
+    ticks(&mut golden, &mut net);
     golden.check("protocol.txt");
 }

@@ -174,11 +174,11 @@ fn the_fullest_certificate_of_a_block_goes_in() {
     let mut net = Net::new(6, 1);
     let mut pool = Pool::new(net.validator_set.clone());
     let narrow = net.candidate(net.header(&chain(0), 0));
-    let (block, period) = (narrow.header.body.id(), narrow.saved.period);
-    let mut availability_votes = AvailabilityVotes::new(block, period);
+    let (block, tick) = (narrow.header.body.id(), narrow.saved.tick);
+    let mut availability_votes = AvailabilityVotes::new(block, tick);
     for (signer, keys) in (0..).zip(net.keys.iter()) {
         availability_votes
-            .add(signer, &AvailabilityVote::new(&net.validator_set, keys, block, period));
+            .add(signer, &AvailabilityVote::new(&net.validator_set, keys, block, tick));
     }
     let wide = Candidate {
         saved: availability_votes.certify(&net.validator_set).unwrap(),

@@ -70,7 +70,7 @@ impl Fetch {
             unasked: None,
             asked: BTreeMap::new(),
             lacking: Signers::default(),
-            denials: Denials::new(ctx, nonce, matches!(purpose, Purpose::Repair(_))),
+            denials: Denials::new(nonce, matches!(purpose, Purpose::Repair(_))),
             began_at: ctx.now,
             asked_at: ctx.now,
         };

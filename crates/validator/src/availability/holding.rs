@@ -8,7 +8,7 @@ use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
     context::Context,
-    disk::chunks::relay_lag_ms,
+    disk::chunks::{SPARE_TICKS, relay_lag_ms},
     peers::Budget,
     recent::Recent,
     wire::{ChunkDelivery, Message},
@@ -16,15 +16,17 @@ use crate::{
 use lattice_erasure::ProvenChunk;
 use lattice_net::To;
 use lattice_protocol::{
-    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, ValidatorIndex,
+    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, VOTE_TICKS, ValidatorIndex,
 };
 use std::collections::BTreeMap;
 
 /// Chunks on their way to the disk. More are dropped, and their backers send them again.
 const MOST_WRITING: usize = 512;
 const AVAILABILITY_VOTES_KEPT: usize = 512;
+/// Minutes of the highest load. A chain pays again for an older block that is saved again.
+const PAID_KEPT: usize = 1 << 14;
 const AVAILABILITY_VOTE_PRICE_US: u64 = 5000;
-/// Honest backers ask for a second availability vote only around the end of a period.
+/// Honest backers ask for a second availability vote only around the end of a tick.
 const ASK_PRICE_US: u64 = 50_000;
 
 /// A chain's final number when it was last noted, and the one that was noted before.
@@ -35,13 +37,19 @@ struct FinalNumbers {
     earlier: u64,
 }
 
+/// The running time at which a block's chain last paid for its chunk, and the deadline that it bought.
+struct Paid {
+    at_ms: u64,
+    until: u64,
+}
+
 pub struct Holder {
     /// Who waits for each availability vote.
     writing: BTreeMap<(BlockId, u64), Signers>,
     signed: Recent<(BlockId, u64), AvailabilityVote>,
     buckets: ChainBuckets,
+    paid: Recent<BlockId, Paid>,
     final_numbers: BTreeMap<ChainName, FinalNumbers>,
-    /// A start replays old states, whose disk epochs this validator may have said that it has left.
     has_caught_up: bool,
 }
 
@@ -52,6 +60,7 @@ impl Default for Holder {
             writing: BTreeMap::new(),
             signed,
             buckets: ChainBuckets::for_holders(),
+            paid: Recent::new(PAID_KEPT),
             final_numbers: BTreeMap::new(),
             has_caught_up: false,
         }
@@ -74,12 +83,12 @@ impl Holder {
         from: ValidatorIndex,
         delivery: ChunkDelivery,
     ) -> Option<(BlockId, ProvenChunk)> {
-        let ChunkDelivery { header, period, mut backers, chunk } = delivery;
+        let ChunkDelivery { header, tick, mut backers, chunk } = delivery;
         let block = header.body.id();
         backers.truncate(MOST_BACKERS);
         backers.retain(|&backer| ctx.thresholds().contains(backer));
         backers.push(from);
-        if !self.still_to_sign(ctx, from, (block, period), &backers) {
+        if !self.still_to_sign(ctx, from, (block, tick), &backers) {
             return None;
         }
         let (root, length) = (header.body.chunk_root.0, header.body.bundle_bytes as usize);
@@ -90,10 +99,14 @@ impl Holder {
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if ctx.disk.chunks.lasts(&block) {
-            self.sign_again(ctx, from, (block, period), &backers);
+        if let Some(until) = self.free_until(ctx, &block, tick) {
+            self.sign_again(ctx, from, (block, tick), until, &backers);
             return None;
         }
+        if ctx.disk.chunks.contains(&block) && ctx.disk.chunks.is_final(&block) {
+            return None;
+        }
+        let until = tick.max(ctx.state.tick()) + SPARE_TICKS;
         if !self.is_writing(block) {
             let chain = ctx.state.chain(&header.body.chain)?;
             if self.buckets.wait(ctx.now, chain, &header.key) > 0 {
@@ -101,22 +114,35 @@ impl Holder {
                 return None;
             }
             self.buckets.charge(ctx.now, chain, chain.weight_ms(&header.body));
+            self.paid.insert(block, Paid { at_ms: ctx.disk.ages.now_ms(), until }, 1);
         }
-        self.writing.insert((block, period), backers.into_iter().collect());
+        self.writing.insert((block, tick), backers.into_iter().collect());
         ctx.job(AvailabilityJob::Hold {
             block,
-            period,
+            tick,
+            until,
             new: Some(Box::new((header, chunk.clone()))),
         });
         Some((block, chunk))
     }
 
-    pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, period: u64) {
-        if self.still_to_sign(ctx, from, (block, period), &[from])
-            && ctx.disk.chunks.contains(&block)
+    pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, tick: u64) {
+        if self.still_to_sign(ctx, from, (block, tick), &[from]) && let Some(until) = self.free_until(ctx, &block, tick)
         {
-            self.sign_again(ctx, from, (block, period), &[from]);
+            self.sign_again(ctx, from, (block, tick), until, &[from]);
         }
+    }
+
+    /// The deadline with which a held chunk may be signed for without a payment and a new record, if it
+    /// may. That must not go on for ever, or one peer could keep every chunk on this disk. The floor
+    /// allows for half an hour, so the deadline stays: a restart would take a later one for a saving.
+    fn free_until(&self, ctx: &Context, block: &BlockId, tick: u64) -> Option<u64> {
+        let (params, chunks) = (ctx.validator_set.params(), &ctx.disk.chunks);
+        let free_ms = (params.retention_ms / 48).max(VOTE_TICKS * params.tick_ms());
+        let paid = self.paid.get(block).filter(|it| ctx.disk.ages.now_ms() < it.at_ms + free_ms);
+        let needs_no_record = chunks.lasts(block, tick) || ctx.state.pending_block(block).is_some();
+        let until = if needs_no_record { tick } else { paid?.until };
+        chunks.contains(block).then_some(until)
     }
 
     /// An ask costs its sender nothing, so it is dear, and leaves most of the room to new chunks.
@@ -124,13 +150,14 @@ impl Holder {
         &mut self,
         ctx: &mut Context,
         from: ValidatorIndex,
-        (block, period): (BlockId, u64),
+        (block, tick): (BlockId, u64),
+        until: u64,
         to: &[ValidatorIndex],
     ) {
         if self.writing.len() < MOST_WRITING / 4 {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
-            self.writing.insert((block, period), to.iter().copied().collect());
-            ctx.job(AvailabilityJob::Hold { block, period, new: None });
+            self.writing.insert((block, tick), to.iter().copied().collect());
+            ctx.job(AvailabilityJob::Hold { block, tick, until, new: None });
         }
     }
 
@@ -142,9 +169,8 @@ impl Holder {
         key: (BlockId, u64),
         to: &[ValidatorIndex],
     ) -> bool {
-        // An availability vote for a far-off period would let a block be included after its chunks
-        // are gone.
-        let timely = key.1.abs_diff(ctx.state.period()) <= 1;
+        // A vote for a far-off tick would outlive this disk, since a new one waits only for the next.
+        let timely = key.1 <= ctx.state.tick() + 1 && !ctx.state.has_lapsed(key.1);
         // Nothing is pruned during a stall, so a long one must bring nothing new.
         let is_stalled = ctx.disk.ages.stalled_ms() > relay_lag_ms(ctx.validator_set.params());
         if !timely
@@ -159,10 +185,8 @@ impl Holder {
             ctx.meters.dropped("receipt_refused");
         } else if let Some(waiting) = self.writing.get_mut(&key) {
             to.iter().for_each(|&backer| _ = waiting.insert(backer));
-        } else if let Some(availability_vote) = self
-            .signed
-            .get(&key)
-            .filter(|it| it.epoch == ctx.state.epoch() && ctx.disk.chunks.contains(&key.0))
+        } else if let Some(availability_vote) =
+            self.signed.get(&key).filter(|_| ctx.disk.chunks.contains(&key.0))
         {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             ctx.send(To::One(from), &Message::AvailabilityVote(availability_vote.clone()));
@@ -212,23 +236,26 @@ impl Holder {
     pub fn on_held(
         &mut self,
         ctx: &mut Context,
-        period: u64,
+        tick: u64,
         block: BlockId,
         held: Option<crate::disk::chunks::Held>,
     ) {
-        let waiting = self.writing.remove(&(block, period)).unwrap_or_default();
+        let waiting = self.writing.remove(&(block, tick)).unwrap_or_default();
         // A start before the first relay block needs no repair, so it must have no votes to forget.
         self.has_caught_up |= ctx.synced() && ctx.state.height() > 0;
         if let Some(held) = held.filter(|_| ctx.may_sign() && self.has_caught_up) {
             ctx.meters.done("receipt");
-            // The epoch is read after the write, so whoever has heard that this validator is in a
-            // later one finds the chunk in its inventory.
-            let availability_vote = ctx.signer.availability_vote(&held, period, ctx.state.epoch());
-            self.signed.insert((block, period), availability_vote.clone(), 1);
-            ctx.send(
-                To::Some(waiting.iter().collect()),
-                &Message::AvailabilityVote(availability_vote),
-            );
+            // Another backer may have begun just after the tick ended, and need then not ask.
+            let next = Some(tick + 1).filter(|&next| {
+                next == ctx.state.tick()
+                    && ctx.disk.chunks.lasts(&block, next)
+                    && !self.signed.contains(&(block, next))
+            });
+            for tick in [tick].into_iter().chain(next) {
+                let vote = ctx.signer.availability_vote(&held, tick);
+                self.signed.insert((block, tick), vote.clone(), 1);
+                ctx.send(To::Some(waiting.iter().collect()), &Message::AvailabilityVote(vote));
+            }
         }
     }
 }

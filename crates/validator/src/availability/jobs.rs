@@ -2,7 +2,7 @@
 
 use crate::{
     Error,
-    disk::chunks::{Held, relay_lag_ms},
+    disk::chunks::{Held, SPARE_TICKS, relay_lag_ms},
     jobs::{Job, JobRunner},
     validation::code,
 };
@@ -14,7 +14,9 @@ pub enum AvailabilityJob {
     /// Syncs a chunk, or makes sure of one that is held, and signs the availability vote.
     Hold {
         block: BlockId,
-        period: u64,
+        tick: u64,
+        /// The chunk's least deadline.
+        until: u64,
         new: Option<Box<(SignedHeader, ProvenChunk)>>,
     },
     /// With the certificate that some of the availability votes have made already.
@@ -23,7 +25,7 @@ pub enum AvailabilityJob {
 }
 
 pub enum AvailabilityDone {
-    Held { block: BlockId, period: u64, held: Option<Held> },
+    Held { block: BlockId, tick: u64, held: Option<Held> },
     Certified(BlockId, Result<SavedCertificate, Sifted>),
     ChunkRead(BlockId, Option<Chunk>),
 }
@@ -39,18 +41,21 @@ impl JobRunner {
         let shared = &self.handle.0;
         let (validator_set, chunks) = (shared.validator_set.clone(), &shared.chunks);
         Ok(match job {
-            AvailabilityJob::Hold { block, period, new } => {
+            AvailabilityJob::Hold { block, tick, until, new } => {
                 // A quorum's word on the height outweighs a clock that is far past relay time.
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
                 let held = match new {
-                    Some(new) => self.hold(new.0, new.1, period).await?,
-                    None => chunks.confirm(block, period).await?,
+                    Some(new) => {
+                        let held = self.hold(new.0, new.1, until).await?;
+                        held.inspect(|_| chunks.index.unrecorded.note(block, until - SPARE_TICKS))
+                    }
+                    None => chunks.confirm(block, until).await?,
                 };
                 let held = held.filter(|_| lead_ms <= relay_lag_ms(params));
                 let synced = held.is_some();
-                tracing::debug!(target: "lattice::block", %block, period, synced, "chunk");
-                AvailabilityDone::Held { block, period, held }
+                tracing::debug!(target: "lattice::block", %block, tick, synced, "chunk");
+                AvailabilityDone::Held { block, tick, held }
             }
             AvailabilityJob::Certify(block, availability_votes, earlier) => {
                 let certify =
@@ -69,7 +74,7 @@ impl JobRunner {
         &self,
         header: SignedHeader,
         chunk: ProvenChunk,
-        period: u64,
+        tick: u64,
     ) -> Result<Option<Held>, Error> {
         let shared = &self.handle.0;
         let bytes = code(&shared.validator_set).chunk_len(header.body.bundle_bytes as usize);
@@ -79,6 +84,6 @@ impl JobRunner {
             return Ok(None);
         }
         shared.archive.note_a_stall(relay_lag_ms(shared.validator_set.params()) / 8).await?;
-        shared.chunks.hold(header, chunk, shared.local_ms(), period).await.map(Some)
+        shared.chunks.hold(header, chunk, shared.local_ms(), tick).await.map(Some)
     }
 }

@@ -32,8 +32,8 @@ impl Availability {
                     self.server.cache(block, chunk.into_inner());
                 }
             }
-            Message::AskAvailabilityVote { block, period } => {
-                self.holder.on_ask(ctx, from, block, period)
+            Message::AskAvailabilityVote { block, tick } => {
+                self.holder.on_ask(ctx, from, block, tick)
             }
             Message::Want { block, purpose, whole } => {
                 self.forget_if_pruned(ctx, block);
@@ -58,8 +58,8 @@ impl Availability {
     /// A distribution belongs to the `backer` of its block.
     pub fn on_done(&mut self, ctx: &mut Context, backer: &mut Backer, done: AvailabilityDone) {
         match done {
-            AvailabilityDone::Held { block, period, held } => {
-                self.holder.on_held(ctx, period, block, held)
+            AvailabilityDone::Held { block, tick, held } => {
+                self.holder.on_held(ctx, tick, block, held)
             }
             AvailabilityDone::Certified(block, result) => backer.on_certified(ctx, block, result),
             AvailabilityDone::ChunkRead(block, chunk) => self.server.on_read(ctx, block, chunk),

@@ -1,4 +1,4 @@
-//! R3: the one place that says how old something is, and so when it may go.
+//! R3: how old proofs and verdicts are, and so when they may go. Chunks go by the relay chain's floor.
 //!
 //! A wall clock can be wrong at any start, and relay time follows the wall clocks ahead and never
 //! comes back. So ages are in *running time*: a monotonic clock, summed over this disk's runs. It
@@ -8,22 +8,17 @@
 //! loses of it only keeps data longer, too. Beside them are saved the runs that led up to then. What
 //! any other run wrote is from another life of the disk, and gets a whole life when it is found.
 
-mod hearsay;
 mod milestones;
-
-pub use hearsay::Hearsay;
-
-pub use milestones::CERTIFICATE_PERIODS;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Params, Proof};
 use lattice_relay::State;
 use lattice_store::{Lineage, Run, Timebase};
-use milestones::{Milestone, Milestones};
+use milestones::Milestones;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
-/// The life given to a chunk or a verdict. The slack spares a rewrite when its block becomes final.
+/// The life given to a verdict.
 pub fn life_ms(params: &Params) -> u64 {
     params.retention_ms + slack_ms(params)
 }
@@ -44,11 +39,6 @@ fn step_ms(params: &Params) -> u64 {
 /// Far more than a quartz clock gains in two retention times.
 fn margin_ms(params: &Params) -> u64 {
     slack_ms(params) / 4
-}
-
-/// A client takes a certificate for up to half the slack after its periods are over.
-fn grace_ms(params: &Params) -> u64 {
-    slack_ms(params) * 2 / 3
 }
 
 /// What carries the running time over a restart. It is one record, so that it is true in itself
@@ -116,12 +106,12 @@ impl Ages {
         (self.0.clock)()
     }
 
-    /// The earliest deadline that a chunk or a verdict may have, if it is vouched for now.
+    /// The earliest deadline that a verdict may have, if it is vouched for now.
     pub fn promised_until_ms(&self) -> u64 {
         self.now_ms() + self.0.params.retention_ms
     }
 
-    /// The deadline of a chunk or a verdict that is written now.
+    /// The deadline of a verdict that is written now.
     pub fn life_until_ms(&self) -> u64 {
         self.now_ms() + life_ms(&self.0.params)
     }
@@ -137,7 +127,7 @@ impl Ages {
         let mut milestones = self.0.milestones.lock();
         let now_ms = self.now_ms();
         milestones.forget_before(now_ms.saturating_sub(proof_life_ms(params)));
-        milestones.note(now_ms, step_ms(params), state.height(), state.period())
+        milestones.note(now_ms, step_ms(params), state.height())
     }
 
     /// Counts the steps of running time. A retention time has 48.
@@ -145,50 +135,10 @@ impl Ages {
         self.now_ms() / step_ms(&self.0.params)
     }
 
-    pub fn has_noted(&self, height: u64) -> bool {
-        self.0.milestones.lock().reached_by_ms(height).is_some()
-    }
-
     /// For how long no new relay block has been noted.
     pub fn stalled_ms(&self) -> u64 {
         let last = self.0.milestones.lock().as_of(u64::MAX);
         self.now_ms().saturating_sub(last.map_or(0, |last| last.at_ms))
-    }
-
-    /// Chunks and verdicts with an earlier deadline may go, unless their blocks are pending.
-    ///
-    /// A vote can complete a certificate, and that can be included, until its periods are over,
-    /// however long the relay chain stalls. So the retention time counts from then, after a grace.
-    /// That also covers a ruling that this validator skipped by a snapshot, since it ended those
-    /// periods later.
-    pub fn horizon_ms(&self) -> u64 {
-        self.a_retention_ago().map_or(0, |then| then.settled_ms + self.0.params.retention_ms)
-    }
-
-    fn a_retention_ago(&self) -> Option<Milestone> {
-        let age_ms = self.0.params.retention_ms + grace_ms(&self.0.params);
-        self.0.milestones.lock().as_of(self.now_ms().checked_sub(age_ms)?)
-    }
-
-    fn period_at(&self, milestone: Milestone) -> u64 {
-        milestone.height / self.0.params.period_heights
-    }
-
-    /// Whether nothing is owed any more for a vote of this period, by the rule of the horizon.
-    pub fn is_period_over(&self, period: u64) -> bool {
-        let settled_in = period.saturating_add(CERTIFICATE_PERIODS);
-        self.a_retention_ago().is_some_and(|then| self.period_at(then) >= settled_in)
-    }
-
-    /// Whether a chunk with this deadline is kept for as long as any vote so far for `period` needs.
-    ///
-    /// The horizon passes it only once a period is over that began after `signed_ms`.
-    pub fn outlasts(&self, deadline_ms: u64, period: u64) -> bool {
-        let signed_ms = deadline_ms.saturating_sub(self.0.params.retention_ms);
-        let then = self.0.milestones.lock().as_of(signed_ms);
-        deadline_ms >= self.promised_until_ms()
-            || then.is_some_and(|then| self.period_at(then) + 1 >= period)
-            || self.is_period_over(period)
     }
 
     /// A running time by which a ruling had been made. A new disk takes all rulings for new.
@@ -211,11 +161,6 @@ impl Ages {
     /// validator to validator does not keep it alive.
     pub fn proof_until_ms(&self, proof: &Proof) -> u64 {
         self.ruled_by_ms(proof) + proof_life_ms(&self.0.params)
-    }
-
-    /// The earliest deadline that the chunk of a block may have, given that of its ruling's proof.
-    pub fn ruled_until_ms(&self, proof_until_ms: u64) -> u64 {
-        (proof_until_ms + self.0.params.retention_ms).saturating_sub(proof_life_ms(&self.0.params))
     }
 
     pub fn is_proof_over(&self, proof: &Proof) -> bool {

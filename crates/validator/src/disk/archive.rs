@@ -96,9 +96,14 @@ impl BlockRecord {
     }
 }
 
-/// The relay time of a proof's ruling.
-pub fn ruled_ms(proof: &Proof) -> u64 {
-    proof.finality_certificate.headers.first().map_or(0, |header| header.time_ms)
+/// The relay height of a proof's ruling.
+pub fn ruled_at(proof: &Proof) -> u64 {
+    proof.finality_certificate.headers.first().map_or(u64::MAX, |header| header.height)
+}
+
+/// Whether the relay chain shows that a ruling is over a retention time old.
+pub fn is_below_the_floor(proof: &Proof, state: &lattice_relay::State) -> bool {
+    ruled_at(proof) <= state.floor().height
 }
 
 #[derive(Clone)]
@@ -126,12 +131,8 @@ fn milestones_key() -> Key {
 
 /// Whether `archive` proves that `block` is final, and never dropped. It asks only the index.
 pub fn has_final_proof(archive: &dyn Index, block: &BlockId) -> bool {
-    proof_until_ms(archive, block).is_some() && archive.kept_until(dropped_key(block)).is_none()
-}
-
-/// The deadline of the proof of the last ruling on `block`.
-pub fn proof_until_ms(archive: &dyn Index, block: &BlockId) -> Option<u64> {
-    archive.kept_until(key(&Query::Block(*block)))
+    archive.kept_until(key(&Query::Block(*block))).is_some()
+        && archive.kept_until(dropped_key(block)).is_none()
 }
 
 /// Whether `archive` has the final block with the chain and the number of `header`.

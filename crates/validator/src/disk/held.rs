@@ -79,7 +79,7 @@ impl Reading {
             *self = Self { revivals: chunks.revivals(), ..Self::default() };
         }
         while self.page.is_empty() && !self.is_last_page {
-            let (page, next) = chunks.inventory(self.next_page, READ_CHUNKS).await;
+            let (page, next) = chunks.list(self.next_page, READ_CHUNKS).await;
             (self.page, self.next_page, self.is_last_page) = (page.into(), next, next.is_none());
         }
         self.page.front().copied()
@@ -95,7 +95,7 @@ enum Age {
 impl Chunks {
     /// Call it before the availability vote is signed.
     pub(crate) fn note_held(&self, header: &SignedHeader) {
-        if !self.is_final(&header.body.id()) {
+        if !self.index.is_final(&header.body.id()) {
             self.keep(header, Age::Newest);
         }
     }
@@ -124,7 +124,7 @@ impl Chunks {
     async fn read_earlier(&self, data_chunks: usize) {
         let mut reading = self.index.headers.reading.lock().await;
         while let Some(block) = reading.next(self).await {
-            let is_final = self.is_final(&block);
+            let is_final = self.index.is_final(&block);
             let has_enough =
                 reading.final_chunks >= READ_CHUNKS || reading.final_bytes >= READ_BYTES;
             if !(is_final && has_enough)

@@ -1,7 +1,7 @@
 //! What the stages may know of the disk. It is all in memory, and they cannot change it.
 
-use crate::disk::{ages::Ages, archive::has_final_proof, held::HeldHeaders, savings::Savings};
-use lattice_protocol::{BlockId, Digest, Header};
+use crate::disk::{archive::has_final_proof, held::HeldHeaders, unrecorded::Unrecorded};
+use lattice_protocol::{BlockId, Header};
 use lattice_store::{Key, SegmentStore};
 use std::sync::Arc;
 
@@ -15,6 +15,11 @@ pub trait Index: Send + Sync {
     /// whose damage may take more counts as one.
     fn lost(&self, _most: usize) -> (Vec<Key>, usize) {
         (Vec::new(), 0)
+    }
+
+    /// The deadline of a record that damage has taken.
+    fn lost_until(&self, _key: Key) -> Option<u64> {
+        None
     }
 
     /// A number that rises with each record that damage takes.
@@ -47,6 +52,10 @@ impl Index for SegmentStore {
         (keys, count + self.suspect_segments())
     }
 
+    fn lost_until(&self, key: Key) -> Option<u64> {
+        self.lost_until(key)
+    }
+
     fn losses(&self) -> u64 {
         self.losses()
     }
@@ -60,28 +69,26 @@ impl Index for SegmentStore {
     }
 }
 
-/// The key of the archive's note that a block's chunk had its whole life on this disk.
-pub fn released_key(block: &BlockId) -> Key {
-    Digest::of("released", block).0
-}
-
 /// Which chunks this validator holds, and until when.
 #[derive(Clone)]
 pub struct ChunkIndex {
     index: Arc<dyn Index>,
     archive: Arc<dyn Index>,
-    ages: Ages,
     pub(crate) headers: Arc<HeldHeaders>,
-    pub(crate) savings: Arc<Savings>,
+    pub unrecorded: Arc<Unrecorded>,
 }
 
 impl ChunkIndex {
-    pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>, ages: Ages) -> Self {
-        Self { index, archive, ages, headers: Arc::default(), savings: Arc::default() }
+    pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>) -> Self {
+        Self { index, archive, headers: Arc::default(), unrecorded: Arc::default() }
     }
 
     pub fn contains(&self, block: &BlockId) -> bool {
-        self.index.kept_until(block.0).is_some()
+        self.kept_until(block).is_some()
+    }
+
+    pub fn kept_until(&self, block: &BlockId) -> Option<u64> {
+        self.index.kept_until(block.0)
     }
 
     /// Whether its chunk may be on the disk, which cannot read it just now.
@@ -112,29 +119,21 @@ impl ChunkIndex {
         self.index.lost(0).1
     }
 
-    /// A number that rises with each chunk that is found damaged.
-    pub fn losses(&self) -> u64 {
-        self.index.losses()
+    /// The deadline of a chunk that was found damaged and is not back yet.
+    pub fn lost_until(&self, block: &BlockId) -> Option<u64> {
+        self.index.lost_until(block.0)
     }
 
-    /// Whether a chunk is here, and will be for the retention time from now.
-    pub fn lasts(&self, block: &BlockId) -> bool {
-        self.index.kept_until(block.0).is_some_and(|ms| ms >= self.ages.promised_until_ms())
+    pub fn is_or_was_here(&self, block: &BlockId) -> bool {
+        self.contains(block) || self.lost_until(block).is_some()
     }
 
-    /// Whether a chunk is here, and will be for as long as a saving in `period` needs it.
-    pub fn outlasts(&self, block: &BlockId, period: u64) -> bool {
-        self.index.kept_until(block.0).is_some_and(|ms| self.ages.outlasts(ms, period))
+    /// Whether a chunk is here, and will be until the floor passes `tick`.
+    pub fn lasts(&self, block: &BlockId, tick: u64) -> bool {
+        self.kept_until(block) >= Some(tick)
     }
 
-    /// Whether the disk may not know of a held block's saving in `period`, which is not over.
-    pub fn may_have_missed(&self, block: &BlockId, period: u64) -> bool {
-        let is_known = self.savings.period(block) >= Some(period) && self.outlasts(block, period);
-        !is_known && !self.ages.is_period_over(period) && !has_final_proof(&*self.archive, block)
-    }
-
-    /// Whether the chunk of a block that is not final was pruned here, and has not been sent again.
-    pub fn was_released(&self, block: &BlockId) -> bool {
-        self.archive.kept_until(released_key(block)).is_some_and(|ms| ms > self.ages.now_ms())
+    pub fn is_final(&self, block: &BlockId) -> bool {
+        has_final_proof(&*self.archive, block)
     }
 }

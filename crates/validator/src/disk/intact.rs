@@ -1,8 +1,8 @@
 //! Whether this disk has every chunk that the validator signed for, as far as the disk can tell.
 //!
 //! A mark on the disk says so. An empty disk has no mark, and a restart in the middle of repair finds
-//! none. An old copy has one, so repair does not go by it, and proves after every start that nothing
-//! is missing. But liars can put that proof off, so the denials that clients get need only the mark.
+//! none. An old copy has one, so repair does not go by it, and reads the records after every start.
+//! The denials that clients get need only the mark: an old copy is one of the faulty third.
 //!
 //! The store of chunks keeps the mark itself, so that it cannot lose a chunk and keep the mark,
 //! whoever's read finds the damage. A chunk that is lost by name needs no proof: the disk is intact
@@ -45,7 +45,7 @@ impl Handle {
         let (chunks, thresholds) = (&self.0.chunks, self.0.validator_set.thresholds());
         let (step, mut before) = (chunks.index.count() / SAMPLES + 1, None);
         loop {
-            let (page, next) = chunks.inventory(before, step).await;
+            let (page, next) = chunks.list(before, step).await;
             if let Some(block) = page.first()
                 && let Some(stored) = chunks.read(block).await
                 && usize::from(stored.chunk.index) != thresholds.chunk_of(block, self.0.me)

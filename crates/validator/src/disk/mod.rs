@@ -7,18 +7,21 @@ pub mod denials;
 pub mod held;
 pub mod index;
 pub mod intact;
+pub mod pages;
 pub mod read_places;
-pub mod savings;
+pub mod unrecorded;
 
-use ages::{Ages, Hearsay};
+use ages::Ages;
 use archive::Coverage;
-use index::ChunkIndex;
+use index::{ChunkIndex, Index};
+use std::sync::Arc;
 
 /// What the stages may know of the disk. Reads and writes are jobs.
 pub struct Disk {
     pub chunks: ChunkIndex,
     pub ages: Ages,
-    pub hearsay: Hearsay,
+    /// The full pages of records.
+    pub pages: Arc<dyn Index>,
     /// Which proofs the archive has.
     pub proofs: Coverage,
     /// Whether the disk knows of no loss. An old copy of it knows of none.

@@ -7,15 +7,13 @@
 
 use crate::{
     Known, Missing, Stage,
-    context::Context,
     disk::{
-        ages::{Ages, Hearsay},
-        archive::{Coverage, Recall, ruled_ms},
-        index::ChunkIndex,
+        ages::Ages,
+        archive::{Coverage, Recall, is_below_the_floor},
     },
     wire::Series,
 };
-use lattice_protocol::{BlockId, Header, Params, Signers, Thresholds, ValidatorIndex};
+use lattice_protocol::{BlockId, Header, Signers, Thresholds, ValidatorIndex};
 use lattice_relay::State;
 
 /// Tells one question from all others, also from those asked before a restart.
@@ -45,21 +43,17 @@ pub fn includes_a_holder(thresholds: Thresholds, validators: usize) -> bool {
 pub struct Denials {
     nonce: Nonce,
     is_for_repair: bool,
-    /// Those whose word did not count when the question was asked.
-    unfit: Signers,
     deniers: Signers,
 }
 
 impl Denials {
-    pub fn new(ctx: &Context, nonce: Nonce, is_for_repair: bool) -> Self {
-        let unfit =
-            if is_for_repair { ctx.standing.witnesses.unfit().clone() } else { Signers::default() };
-        Self { nonce, is_for_repair, unfit, deniers: Signers::default() }
+    pub fn new(nonce: Nonce, is_for_repair: bool) -> Self {
+        Self { nonce, is_for_repair, deniers: Signers::default() }
     }
 
     /// An answer to an earlier question does not count: it may be from before the block was saved.
     pub fn add(&mut self, from: ValidatorIndex, nonce: Nonce) {
-        if nonce == self.nonce && !self.unfit.contains(from) {
+        if nonce == self.nonce {
             self.deniers.insert(from);
         }
     }
@@ -160,47 +154,29 @@ impl<'a> Search<'a> {
 /// How far a known block is through its retention time.
 pub struct Retention<'a> {
     pub known: &'a Known,
-    pub params: &'a Params,
     pub ages: &'a Ages,
-    pub relay_ms: u64,
+    pub state: &'a State,
 }
 
 impl Retention<'_> {
+    /// A new disk takes every ruling for new, and time switched off ages none. The floor knows better.
     fn is_ruling_old(&self) -> bool {
-        self.known.proof.as_ref().is_some_and(|proof| self.ages.is_bundle_over(proof))
+        let is_old =
+            |proof| self.ages.is_bundle_over(proof) || is_below_the_floor(proof, self.state);
+        self.known.proof.as_ref().is_some_and(is_old)
     }
 
-    /// A block that was dropped can be saved again, so the age of its ruling proves nothing.
-    fn is_over(&self) -> bool {
-        self.known.stage == Stage::Final && self.is_ruling_old()
-    }
-
-    /// Refuses a block whose time is over, so that nobody is asked. Only this takes peers' word.
-    pub fn check(&self, hearsay: &Hearsay) -> Result<(), Missing> {
-        let proof = self.known.proof.as_ref().filter(|_| self.known.stage == Stage::Final);
-        let is_vouched = proof.is_some_and(|proof| hearsay.is_bundle_over(proof, self.relay_ms));
-        if self.is_over() || is_vouched { Err(Missing::Expired) } else { Ok(()) }
-    }
-
-    /// Whether this validator should hold a chunk. Peers are never asked how long a block has left,
-    /// since liars could say "no time" or "for ever". Instead a block that the relay chain does not
-    /// vouch for gets one life on each disk, and another if the disk may have forgotten that it was
-    /// saved again.
-    pub fn is_worth_restoring(&self, chunks: &ChunkIndex, may_have_forgotten: bool) -> bool {
-        let is_vouched_for = self.known.stage >= Stage::Included && !self.is_ruling_old();
-        let has_had_its_life =
-            !may_have_forgotten && chunks.was_released(&self.known.header.body.id());
-        is_vouched_for || !self.is_over() && !has_had_its_life
+    /// Refuses a block whose time is over, so that nobody is asked. A block that was dropped can be
+    /// saved again, so the age of its ruling proves nothing.
+    pub fn check(&self) -> Result<(), Missing> {
+        let is_over = self.known.stage == Stage::Final && self.is_ruling_old();
+        if is_over { Err(Missing::Expired) } else { Ok(()) }
     }
 
     /// Whether the relay chain holds its saved certificate, so that enough holders will answer in
-    /// the end. A new disk takes every ruling for new, so relay time must agree. If that is wrong,
-    /// nothing is lost: it still takes [`Denials`] to give the block up.
-    pub fn is_certainly_owed(&self) -> bool {
-        let is_recent = |proof| ruled_ms(proof) + self.params.retention_ms >= self.relay_ms;
-        self.known.stage >= Stage::Included
-            && !self.is_ruling_old()
-            && self.known.proof.as_ref().is_none_or(is_recent)
+    /// the end.
+    fn is_certainly_owed(&self) -> bool {
+        self.known.stage >= Stage::Included && !self.is_ruling_old()
     }
 
     /// The answer when its rebuild has failed.

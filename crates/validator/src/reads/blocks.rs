@@ -159,9 +159,9 @@ impl Handle {
                 Err(_) => {}
             }
         }
-        let (params, relay_ms) = (self.validator_set().params(), self.state().time_ms());
-        let retention = Retention { known: &known, params, ages: &self.0.ages, relay_ms };
-        retention.check(&self.0.hearsay)?;
+        let state = self.state();
+        let retention = Retention { known: &known, ages: &self.0.ages, state: &state };
+        retention.check()?;
         let header = Box::new(known.header.body.clone());
         let answer =
             self.ask(|reply| Request::Reads(ReadsRequest::Rebuild(header, client, reply))).await;

@@ -12,11 +12,11 @@ use crate::{
     bucket::Bucket,
     context::Context,
     reads::absence::{Denials, Failure, Nonce},
-    repair::{unruled::Origin, witnesses::Witnesses},
     wire::{Found, Message, Query},
 };
 use lattice_net::To;
-use lattice_protocol::{BlockId, Digest, Signers, ValidatorIndex};
+use lattice_protocol::{BlockId, Digest, SignedHeader, Signers, ValidatorIndex};
+use lattice_relay::State;
 use std::collections::BTreeMap;
 use tokio::sync::oneshot;
 
@@ -73,15 +73,7 @@ impl Lookups {
         self.open.len()
     }
 
-    /// `hint` is a peer that is thought to know.
-    pub fn start(
-        &mut self,
-        ctx: &mut Context,
-        nonce: Nonce,
-        query: Query,
-        hint: Option<ValidatorIndex>,
-        waiter: Waiter,
-    ) {
+    pub fn start(&mut self, ctx: &mut Context, nonce: Nonce, query: Query, waiter: Waiter) {
         let is_client = matches!(waiter, Waiter::Client(_));
         if is_client && !self.starts.take(ctx.now * 1000, LOOKUP_PRICE_US, BURST_US) {
             ctx.meters.dropped("lookups_full");
@@ -89,19 +81,19 @@ impl Lookups {
         }
         let thresholds = ctx.thresholds();
         let mut peers = thresholds.draw(&Digest::of("lookup", &nonce), thresholds.size());
-        peers.retain(|&peer| peer != ctx.me && Some(peer) != hint);
+        peers.retain(|&peer| peer != ctx.me);
         peers.sort_by_key(|&peer| ctx.peers.score(peer));
         let mut lookup = Lookup {
             query,
             nonce,
             waiter,
             // This validator's own denial counts like any other.
-            unasked: hint.into_iter().chain(peers).chain([ctx.me]).collect(),
+            unasked: peers.into_iter().chain([ctx.me]).collect(),
             asked: Signers::default(),
             awaited: Signers::default(),
             answered: Signers::default(),
             asked_at: 0,
-            denials: Denials::new(ctx, nonce, !is_client),
+            denials: Denials::new(nonce, !is_client),
             witnesses: 0,
             best: None,
         };
@@ -117,9 +109,7 @@ impl Lookups {
         }
         let ignored_until = self.ignored_until.entry(from).or_default();
         if found.record.is_none() && !found.released {
-            if Witnesses::takes_lost(ctx, from) {
-                lookup.denials.add_lost(from, nonce);
-            }
+            lookup.denials.add_lost(from, nonce);
         } else if ctx.now < *ignored_until {
             found.record = None;
         } else if found
@@ -178,6 +168,26 @@ impl Lookups {
     }
 }
 
+/// Under which of its chain's terms holders could have taken a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Origin {
+    /// None that the relay chain remembers.
+    Stranger,
+    FormerProducer,
+    Producer,
+}
+
+impl Origin {
+    fn of(state: &State, header: &SignedHeader) -> Self {
+        match state.chain(&header.body.chain) {
+            Some(chain) if header.body.bundle_bytes > chain.largest_bundle_bytes => Self::Stranger,
+            Some(chain) if chain.producers.contains(&header.key) => Self::Producer,
+            Some(chain) if chain.was_producer(&header.key) => Self::FormerProducer,
+            _ => Self::Stranger,
+        }
+    }
+}
+
 /// How many relay headers its proof has.
 fn headers_in(record: &BlockRecord) -> Option<usize> {
     record.proof.as_ref().map(|proof| proof.finality_certificate.headers.len())
@@ -189,9 +199,7 @@ impl Lookup {
         wave.iter().for_each(|&peer| _ = self.asked.insert(peer));
         self.awaited = wave.into_iter().filter(|&peer| ctx.peers.connected(peer)).collect();
         self.asked_at = ctx.now;
-        let is_for_repair = matches!(self.waiter, Waiter::Repair(_));
-        let message =
-            Message::Lookup { nonce: self.nonce, query: self.query.clone(), is_for_repair };
+        let message = Message::Lookup { nonce: self.nonce, query: self.query.clone() };
         ctx.send(To::Some(self.awaited.iter().collect()), &message);
     }
 

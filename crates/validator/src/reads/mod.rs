@@ -13,7 +13,6 @@ pub mod serving;
 
 use crate::{
     context::Context,
-    repair::witnesses::Witnesses,
     wire::{Message, Query},
 };
 use absence::Nonce;
@@ -66,7 +65,7 @@ impl Reads {
         match request {
             ReadsRequest::Lookup(query, reply) => {
                 let nonce = self.next_nonce();
-                self.lookups.start(ctx, nonce, query, None, lookups::Waiter::Client(reply));
+                self.lookups.start(ctx, nonce, query, lookups::Waiter::Client(reply));
             }
             ReadsRequest::LookupRuling(block, reply) => {
                 self.ruling_lookups.start(ctx, &mut self.lookups, block, reply)
@@ -83,9 +82,8 @@ impl Reads {
         self.rebuilds.on_tick(ctx);
     }
 
-    /// Asks peers how old the relay blocks are, and how far the relay chain is, if that is due.
+    /// Asks peers how far the relay chain is, if that is due.
     pub fn ask_around(&self, ctx: &mut Context) {
-        ctx.disk.hearsay.clone().on_tick(ctx);
         self.freshness.iter().for_each(|it| it.on_tick(ctx));
     }
 
@@ -103,20 +101,16 @@ impl Reads {
                 }
             }
             Message::Lost { block, rebuild } => {
-                if let Some(fetch) = self.rebuilds.fetch_of(&block)
-                    && Witnesses::takes_lost(ctx, from)
-                {
+                if let Some(fetch) = self.rebuilds.fetch_of(&block) {
                     fetch.on_lost(from, rebuild);
                 }
             }
-            Message::Lookup { nonce, query, is_for_repair } => {
-                self.server.on_lookup(ctx, from, nonce, query, is_for_repair);
+            Message::Lookup { nonce, query } => {
+                self.server.on_lookup(ctx, from, nonce, query);
             }
             Message::Found(found) => {
                 self.lookups.on_found(ctx, from, self.ruling_lookups.sift(found));
             }
-            Message::AskAges => ctx.disk.hearsay.clone().on_ask(ctx, from),
-            Message::Ages(heights) => ctx.disk.hearsay.on_answer(from, heights),
             other => other.misrouted(),
         }
     }

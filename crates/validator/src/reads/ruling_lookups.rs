@@ -27,7 +27,7 @@ impl RulingLookups {
     pub fn start(&mut self, ctx: &mut Context, all: &mut Lookups, block: BlockId, reply: Reply) {
         let nonce = self.first.wrapping_add(self.begun);
         self.begun += 1;
-        all.start(ctx, nonce, Query::Block(block), None, Waiter::Client(reply));
+        all.start(ctx, nonce, Query::Block(block), Waiter::Client(reply));
     }
 
     /// Every answer to a lookup passes through here.

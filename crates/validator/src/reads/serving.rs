@@ -1,9 +1,9 @@
-//! Serving: answer peers who want a record. Repair's inventories share these reads of the disk.
+//! Serving: answer peers who want a record. Repair's pages share these reads of the disk.
 
 use crate::{
     context::Context,
     disk::{
-        denials::{hides_a_loss, may_deny, may_deny_block},
+        denials::{may_deny, may_deny_block},
         read_places::ReadPlaces,
     },
     jobs::Job,
@@ -33,7 +33,6 @@ impl RecordServer {
         from: ValidatorIndex,
         nonce: Nonce,
         query: Query,
-        is_for_repair: bool,
     ) {
         // "Nothing" would say that the proof has expired, when this validator is merely behind.
         if query.place().is_some_and(|(series, number)| series.tip(&ctx.state) < number) {
@@ -41,8 +40,8 @@ impl RecordServer {
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);
         let may_deny = match &query {
-            Query::Block(block) => may_deny_block(ctx, block, is_for_repair),
-            _ => may_deny(ctx, is_for_repair),
+            Query::Block(block) => may_deny_block(ctx, block),
+            _ => may_deny(ctx),
         };
         self.read(ctx, from, is_paid, ReadsJob::ReadRecord { from, nonce, query, may_deny });
     }
@@ -68,9 +67,9 @@ impl RecordServer {
         let shows_a_lack = match answer {
             Message::Found(found) if found.released && (ctx.disk.is_intact)() => false,
             Message::Found(found) => found.record.is_none(),
-            other => matches!(other, Message::Inventory { .. }),
+            _ => false,
         };
-        if !(shows_a_lack && hides_a_loss(ctx)) {
+        if !(shows_a_lack && ctx.disk.chunks.may_be_out()) {
             ctx.send(To::One(to), answer);
         }
     }

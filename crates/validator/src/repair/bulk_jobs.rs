@@ -2,6 +2,7 @@
 
 use crate::{
     BlockRecord, Error,
+    disk::archive::{is_below_the_floor, ruled_at},
     jobs::JobRunner,
     reads::absence::Failure,
     repair::{
@@ -31,7 +32,7 @@ impl JobRunner {
     pub(super) async fn read_share(&self, queries: &[Query]) -> RepairDone {
         let (shared, mut headers, mut over) = (&self.handle.0, Vec::new(), Vec::new());
         for BlockRecord { header, proof, .. } in self.read_records(queries).await {
-            if proof.is_some_and(|proof| shared.ages.is_bundle_over(&proof)) {
+            if proof.is_some_and(|proof| is_below_the_floor(&proof, &self.handle.state())) {
                 over.push(header.body.chain);
             } else if shared.chunks.index.contains(&header.body.id()) {
                 headers.push(header.body);
@@ -79,25 +80,27 @@ impl JobRunner {
             let chunk = is_genuine.then(|| code(&validator_set).prove(&root, length, chunk))?;
             Some((record, chunk.ok()?))
         };
-        match self.work(Urgency::Check, verify).await? {
-            Some((record, chunk)) => self.keep(*record, chunk, 0).await.map(Some),
-            None => Ok(None),
-        }
+        let Some((record, chunk)) = self.work(Urgency::Check, verify).await? else {
+            return Ok(None);
+        };
+        // If the state has yet to show the ruling, its record moves the deadline.
+        let tick = self.handle.state().tick_after(record.proof.as_ref().map_or(u64::MAX, ruled_at));
+        self.keep(*record, chunk, tick).await.map(Some)
     }
 
-    /// Stores a restored chunk with the period of its saving, and its block's ruling if that is new.
+    /// Keeps a restored chunk until `tick`, and its block's ruling if that is new.
     pub(super) async fn keep(
         &self,
         record: BlockRecord,
         chunk: lattice_erasure::ProvenChunk,
-        period: u64,
+        tick: u64,
     ) -> Result<Outcome, Error> {
         let (archive, header) = (&self.handle.0.archive, record.header.clone());
         if archive.get(&Query::Block(header.body.id())).await.is_none() {
             archive.put(record).await?;
         }
         let restored = Outcome::Restored(header.body.bundle_bytes.into());
-        let held = self.hold(header, chunk, period).await?;
+        let held = self.hold(header, chunk, tick).await?;
         Ok(held.map_or(Outcome::Failed(Failure::Busy), |_| restored))
     }
 

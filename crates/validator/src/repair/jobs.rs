@@ -4,7 +4,10 @@ use crate::{
     BlockRecord, Error, Known,
     jobs::{Job, JobRunner},
     reads::absence::Failure,
-    repair::{chunks::Outcome, inventories::INVENTORY_PAGE},
+    repair::{
+        chunks::Outcome,
+        ledger::{Review, Reviewed},
+    },
     validation::code,
     wire::{Message, Query},
 };
@@ -12,15 +15,20 @@ use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_net::Urgency;
 use lattice_protocol::{BlockId, ChainName, Header, Signers, ValidatorIndex};
+use lattice_relay::{Record, State};
+use std::sync::Arc;
 
 pub enum RepairJob {
-    ReadInventory(ValidatorIndex, Option<u64>),
-    /// Reads what the disk knows of a block that repair wants.
-    Recall(BlockId),
-    /// Cuts this validator's chunk from a rebuilt bundle, and stores it with the period of its saving.
+    ReadPages(ValidatorIndex, u64),
+    Review(Review),
+    /// Finds which records of a page lack their chunks.
+    OpenPage(Arc<State>, u64),
+    /// Lets the chunks go that are below the floor of this state.
+    Release(Arc<State>),
+    /// Keeps a chunk until this tick if it has come, or else reads what the disk knows of its block.
+    Recall(BlockId, u64),
+    /// Cuts this validator's chunk from a rebuilt bundle, and keeps it until this tick.
     Restore(Box<Known>, Bytes, u64),
-    /// Keeps a chunk that is here for a saving in this period.
-    Renew(BlockId, u64),
     FileProof(Box<BlockRecord>),
     FileEvidence(Box<BlockRecord>),
     CheckProofs,
@@ -41,6 +49,9 @@ pub enum RepairJob {
 
 pub enum RepairDone {
     Answer(ValidatorIndex, Message),
+    Reviewed(Reviewed),
+    /// With how many records the state had.
+    Opened(u64, Option<Vec<Record>>),
     Recalled(BlockId, Option<Box<BlockRecord>>),
     Restored(BlockId, Outcome),
     CheckedProofs,
@@ -69,28 +80,29 @@ impl JobRunner {
         let shared = &self.handle.0;
         let chunks = &shared.chunks;
         Ok(match job {
-            RepairJob::ReadInventory(peer, before) => {
-                let (blocks, next) = chunks.inventory(before, INVENTORY_PAGE).await;
-                let length = chunks.index.count() as u64;
-                let savings = chunks.latest_savings(&blocks).await;
-                RepairDone::Answer(
-                    peer,
-                    Message::Inventory { before, blocks, next, length, savings },
-                )
+            RepairJob::ReadPages(peer, number) => {
+                RepairDone::Answer(peer, Message::Pages(self.read_pages(number).await))
             }
-            RepairJob::Recall(block) => {
-                chunks.latest_saving(&block).await;
+            RepairJob::Review(review) => RepairDone::Reviewed(self.review(review).await?),
+            RepairJob::OpenPage(state, number) => {
+                RepairDone::Opened(state.records().end(), self.lacking_in(&state, number).await?)
+            }
+            RepairJob::Release(state) => {
+                chunks.release(&state).await?;
+                shared.pruning.send_replace(());
+                RepairDone::Written
+            }
+            RepairJob::Recall(block, tick) => {
+                if chunks.extend(block, tick).await? {
+                    return Ok(RepairDone::Restored(block, Outcome::Held));
+                }
                 let record = shared.archive.get_or_header(&Query::Block(block), chunks).await;
                 RepairDone::Recalled(block, record.map(Box::new))
             }
-            RepairJob::Restore(known, bundle, period) => RepairDone::Restored(
+            RepairJob::Restore(known, bundle, tick) => RepairDone::Restored(
                 known.header.body.id(),
-                self.restore(*known, bundle, period).await?,
+                self.restore(*known, bundle, tick).await?,
             ),
-            RepairJob::Renew(block, period) => chunks
-                .renew(block, period)
-                .await
-                .map(|()| RepairDone::Restored(block, Outcome::Held))?,
             RepairJob::FileProof(record) => {
                 shared.archive.restore(*record).await.map(|()| RepairDone::Written)?
             }
@@ -121,7 +133,7 @@ impl JobRunner {
         })
     }
 
-    async fn restore(&self, known: Known, bundle: Bytes, period: u64) -> Result<Outcome, Error> {
+    async fn restore(&self, known: Known, bundle: Bytes, tick: u64) -> Result<Outcome, Error> {
         let (shared, block) = (&self.handle.0, known.header.body.id());
         let (code, header) = (code(&shared.validator_set), &known.header.body);
         let (root, length) = (header.chunk_root.0, bundle.len());
@@ -131,6 +143,6 @@ impl JobRunner {
             return Ok(Outcome::Failed(Failure::BadEncoding));
         };
         let Known { header, proof, timeline, .. } = known;
-        self.keep(BlockRecord { header, proof, timeline }, chunk, period).await
+        self.keep(BlockRecord { header, proof, timeline }, chunk, tick).await
     }
 }

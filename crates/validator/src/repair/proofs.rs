@@ -1,6 +1,6 @@
 //! Repair of proofs: every validator keeps the proof of every block's end, for longer than its chunk.
 //!
-//! The relay chain says how many rulings each series has, so no inventory is needed. The lacking
+//! The relay chain says how many rulings each series has. The lacking
 //! numbers are looked up, newest first, down to those that have had their life. A new disk cannot
 //! tell those by any clock, and liars can serve proofs back to genesis. So it takes the word of
 //! `faulty` + 1 peers, of whom one is honest and has kept them for long enough.

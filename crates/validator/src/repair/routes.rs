@@ -15,18 +15,10 @@ impl Recovery {
         match message {
             Message::AskExpired => serving::on_ask_expired(ctx, from),
             Message::Expired(over) => self.proofs.on_expired(from, over),
-            Message::AskEpoch => serving::on_ask_epoch(ctx, from),
-            Message::Epoch { epoch, whole_after } => {
-                self.repair.on_epoch(ctx, from, epoch, whole_after)
+            Message::AskPages { number } => {
+                serving::on_ask_pages(ctx, &mut reads.server, from, number)
             }
-            Message::AskInventory { before } => {
-                serving::on_ask_inventory(ctx, &mut reads.server, from, before)
-            }
-            Message::Inventory { before, blocks, next, length, savings } => {
-                self.repair.on_savings(ctx, from, &blocks, &savings);
-                self.repair.on_inventory_length(from, length);
-                self.repair.on_inventory(ctx, from, before, blocks, next)
-            }
+            Message::Pages(pages) => self.repair.ledger.on_pages(ctx, from, pages),
             Message::AskProofs(queries) => {
                 serving::on_ask_proofs(ctx, &mut reads.server, from, queries)
             }
@@ -42,6 +34,8 @@ impl Recovery {
     pub fn on_done(&mut self, ctx: &mut Context, reads: &mut Reads, done: RepairDone) {
         match done {
             RepairDone::Answer(to, answer) => reads.server.on_answer(ctx, to, &answer),
+            RepairDone::Reviewed(reviewed) => self.repair.ledger.on_reviewed(ctx, reviewed),
+            RepairDone::Opened(end, lacking) => self.repair.on_opened(ctx, end, lacking),
             RepairDone::Recalled(block, record) => self.on_recalled(ctx, reads, block, record),
             RepairDone::Restored(block, outcome) => self.repair.on_outcome(ctx, block, outcome),
             RepairDone::CheckedProofs => self.proofs.on_checked(),

@@ -1,6 +1,7 @@
 //! Ticks (R3): tell the relay chain what this validator's clock and disk show, and sum such votes.
 
 mod collecting;
+mod held;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -9,12 +10,14 @@ use collecting::collectors;
 
 use crate::{context::Context, wire::Message};
 use collecting::Collector;
+use held::HeldVotes;
 use lattice_protocol::ValidatorIndex;
 use timers::Timers;
 
 #[derive(Default)]
 pub struct Ticker {
     timers: Timers,
+    pub held: HeldVotes,
     pub collector: Collector,
 }
 

@@ -1,4 +1,7 @@
-use super::{timers::steps, *};
+use super::{
+    timers::{GRAINS, steps},
+    *,
+};
 use crate::{harness::Harness, jobs::Job};
 use lattice_protocol::{Attestation, Entry};
 
@@ -43,10 +46,10 @@ fn a_tick_is_voted_for_only_after_its_time_and_again_only_while_the_relay_chain_
 
 #[test]
 fn the_clock_is_never_voted_further_than_time_has_gone() {
-    for grains in (8..5000).chain([1 << 31]) {
-        assert_eq!((steps(grains).next(), steps(grains).last()), (Some(grains), Some(8)));
+    for grains in (GRAINS..5000).chain([1 << 31]) {
+        assert_eq!((steps(grains).next(), steps(grains).last()), (Some(grains), Some(GRAINS)));
         assert!(steps(grains).count() <= 64);
-        for less in 1..(grains - 8).min(9) {
+        for less in 1..(grains - GRAINS).min(9) {
             let common = steps(grains).find(|step| steps(grains - less).any(|it| it == *step));
             assert!(common.unwrap() + 4 * less >= grains, "{grains} and {less} less");
         }
@@ -71,4 +74,17 @@ fn a_collector_sums_the_longest_step_of_a_quorum_and_no_forgery_stops_it() {
     let submitted = h.submitted();
     assert!(matches!(&submitted[..], [Entry::Attested(it)] if it.attestation == clock(2)));
     assert_eq!(h.net.step(&submitted).state.clock_ms(), 2 * least_ms);
+}
+
+#[test]
+fn held_votes_begin_after_a_whole_tick_grow_rare_and_meet_those_of_younger_holders() {
+    let block = lattice_protocol::BlockId([7; 32]);
+    let ticks =
+        |saved: u64| (saved..15_000).filter(move |&tick| held::is_due(&block, tick, tick - saved));
+    assert!(ticks(0).take(6).eq(2..8));
+    assert!((30..70).contains(&ticks(0).count()), "votes in a day");
+    for saved in [1, 100, 5000] {
+        let younger = Vec::from_iter(ticks(saved));
+        assert!(ticks(0).filter(|&tick| tick >= saved + 2).all(|tick| younger.contains(&tick)));
+    }
 }

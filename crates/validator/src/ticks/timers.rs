@@ -8,7 +8,7 @@ use lattice_protocol::{Attestation, VOTE_TICKS};
 use std::collections::BTreeSet;
 
 /// The clock moves by multiples of this part of its least step, so that validators vote alike.
-const GRAINS: u64 = 8;
+pub(super) const GRAINS: u64 = 32;
 /// A step covers only the votes that have lapsed by then. So after a stall it waits until those
 /// from before it have made their records and lapsed, or they would be kept for a stall longer.
 const SETTLING_TICKS: u64 = 2 * VOTE_TICKS + 1;

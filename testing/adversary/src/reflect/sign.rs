@@ -8,8 +8,8 @@ use crate::double::Forger;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use lattice_consensus::wire;
 use lattice_protocol::{
-    AvailabilityVote, Backing, Nonce, Signed, SigningKey, TicketCommitment, ValidatorIndex,
-    ValidatorKeys, ValidatorSet, Votes, decode, encode,
+    AttestationVote, AvailabilityVote, Backing, Nonce, Signed, SigningKey, TicketCommitment,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Votes, decode, encode,
 };
 use std::sync::Arc;
 
@@ -49,8 +49,9 @@ impl Keys {
         }
         statements!(Backing, Votes, Nonce, TicketCommitment);
         replace(field, |old: AvailabilityVote| {
-            AvailabilityVote::in_epoch(validator_set, keys, old.block, old.period, old.epoch)
+            AvailabilityVote::new(validator_set, keys, old.block, old.tick)
         });
+        replace(field, |old: AttestationVote| old.attestation.vote(validator_set, keys));
         field.children_mut().iter_mut().for_each(|child| self.sign(child));
     }
 }

@@ -41,9 +41,9 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
     world.count("hand-ins", 1);
 
     let (to, thresholds) = (rng.random_range(2..7), world.validator_set().thresholds());
-    let period = world.handle(to).map_or(0, |handle| handle.state().period());
+    let tick = world.handle(to).map_or(0, |handle| handle.state().tick());
     let chunk = truth.chunks.chunk(thresholds.chunk_of(&truth.id(), to));
-    let delivery = ChunkDelivery { header: truth.header.clone(), period, backers, chunk };
+    let delivery = ChunkDelivery { header: truth.header.clone(), tick, backers, chunk };
     let bytes = encode(&Message::ChunkDelivery(Box::new(delivery))).into();
     if same_length {
         world.net().inject(Packet { from: 0, to, lane: Lane::Bulk, bytes });

@@ -32,6 +32,14 @@ async fn restart(world: &mut World) {
     world.expect_health(60_000).await;
 }
 
+/// Keeps honest backers from asking the victim to sign again, until its budgets are full and none of
+/// the votes in its cache is of use. Gives the tick.
+async fn silence_backers(world: &mut World) -> u64 {
+    lose(world, |message| matches!(message, Message::AskAvailabilityVote { .. }));
+    world.run_for(40_000).await;
+    world.handle(VICTIM).unwrap().state().tick()
+}
+
 fn read(lane: Lane, bytes: &[u8]) -> Option<Message> {
     decode(bytes).ok().filter(|_| matches!(lane, Lane::Duty | Lane::Bulk))
 }
@@ -102,19 +110,17 @@ fn one_peers_lookups_leave_reads_for_others_and_its_own_budget_for_chunks() {
         world.net().surrender(move |packet| {
             match (packet.from, packet.to, read(packet.lane, &packet.bytes)) {
                 (VICTIM, 1, Some(Message::Found(_))) => heard.lock()[0] += 1,
-                (VICTIM, 1, Some(Message::Inventory { .. })) => heard.lock()[1] += 1,
+                (VICTIM, 1, Some(Message::Pages(_))) => heard.lock()[1] += 1,
                 (VICTIM, 0, Some(Message::Chunk { .. })) => heard.lock()[2] += 1,
                 _ => {}
             }
             Fate::Deliver
         });
         world.machine(VICTIM).set_read_ms(50);
-        let lookup = |from| {
-            (from, Message::Lookup { nonce: 0, query: Query::Block(block), is_for_repair: false })
-        };
+        let lookup = |from| (from, Message::Lookup { nonce: 0, query: Query::Block(block) });
         for _ in 0..20 {
             let mut requests = vec![lookup(0); 400];
-            requests.extend([lookup(1), (1, Message::AskInventory { before: None })]);
+            requests.extend([lookup(1), (1, Message::AskPages { number: 0 })]);
             requests.push((0, Message::Want { block, purpose: Purpose::Client(0), whole: false }));
             for (from, request) in requests {
                 let bytes = encode(&request).into();
@@ -137,7 +143,10 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
         world.machine(VICTIM).disk.wipe();
         world.machine(VICTIM).start();
         let is_synced = |world: &World| world.handle(VICTIM).is_some_and(|one| one.status().synced);
+        lose(world, |message| matches!(message, Message::Found(_)));
         world.expect("it catches up", 60_000, is_synced).await;
+        // Its old votes lapse meanwhile, so that only its lookups keep repair from being done.
+        world.run_for(45_000).await;
         // One silent peer keeps every lookup open for a second.
         world.net().surrender(|packet| match read(packet.lane, &packet.bytes) {
             Some(Message::Found(_)) if packet.from == 0 => Fate::Lose,
@@ -177,19 +186,18 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
 fn asks_for_availability_votes_are_dear_and_get_a_quarter_of_the_queue() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(22, 4) }, async |world| {
         let old = old_blocks(world, 90).await;
-        let asks = |peers: u16| {
-            let ask = |period| {
-                old.iter().map(move |&block| Message::AskAvailabilityVote { block, period })
-            };
-            (0..peers).cycle().zip(ask(0).chain(ask(1))).collect()
+        let asks = |peers: u16, tick: u64| {
+            let ask =
+                |tick| old.iter().map(move |&block| Message::AskAvailabilityVote { block, tick });
+            (0..peers).cycle().zip(ask(tick).chain(ask(tick + 1))).collect()
         };
-        restart(world).await;
-        let signed = flood(world, asks(1)).await.len();
+        let tick = silence_backers(world).await;
+        let signed = flood(world, asks(1, tick)).await.len();
         assert!((60..80).contains(&signed), "one peer got {signed} of 180");
 
         // Each of three is within its budget.
-        restart(world).await;
-        let signed = flood(world, asks(3)).await.len();
+        let tick = silence_backers(world).await;
+        let signed = flood(world, asks(3, tick)).await.len();
         assert!((128..140).contains(&signed), "three peers got {signed} of 180");
     })
     .unwrap();
@@ -245,12 +253,12 @@ fn replayed_spreads_are_as_dear_as_asks() {
             }
             world.run_for(1000).await;
         }
-        world.run_for(40_000).await;
+        let tick = silence_backers(world).await;
         let thresholds = world.validator_set().thresholds();
-        let delivery = |truth: &lattice_sim::Truth, period| {
+        let delivery = |truth: &lattice_sim::Truth, tick| {
             let chunk = truth.chunks.chunk(thresholds.chunk_of(&truth.id(), VICTIM));
             let delivery =
-                ChunkDelivery { header: truth.header.clone(), period, backers: vec![], chunk };
+                ChunkDelivery { header: truth.header.clone(), tick, backers: vec![], chunk };
             encode(&Message::ChunkDelivery(Box::new(delivery))).into()
         };
         let signed = Arc::new(Mutex::new(Vec::new()));
@@ -265,17 +273,17 @@ fn replayed_spreads_are_as_dear_as_asks() {
         // One liar, within its budget. With more keys than `AVAILABILITY_VOTES_KEPT`, each is
         // signed afresh.
         let old = world.checker().saved();
-        let mut replays = (1..2)
-            .chain(0..1)
+        let mut replays = [tick + 1, tick]
+            .into_iter()
             .cycle()
-            .flat_map(|period| old.iter().map(move |truth| (truth, period)));
+            .flat_map(|tick| old.iter().map(move |truth| (truth, tick)));
         for _ in 0..100 {
-            for (truth, period) in replays.by_ref().take(20) {
+            for (truth, tick) in replays.by_ref().take(20) {
                 world.net().inject(Packet {
                     from: 0,
                     to: VICTIM,
                     lane: Lane::Bulk,
-                    bytes: delivery(truth, period),
+                    bytes: delivery(truth, tick),
                 });
             }
             world.run_for(100).await;

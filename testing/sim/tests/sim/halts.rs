@@ -56,7 +56,12 @@ fn a_liar_who_replays_nonces_fences_nobody() {
             world.machine(6).crash();
             world.machine(6).disk.wipe();
             world.machine(6).start();
-            world.expect_health(20_000).await;
+            let height = world.checker().height();
+            let votes = |one: lattice_validator::Handle| one.status().synced && one.status().height >= height;
+            let all_vote = |world: &World| (1..7).all(|one| world.handle(one).is_some_and(votes));
+            world.expect("every honest validator votes", 20_000, all_vote).await;
+            // Its repair ends only when its old disk's votes have lapsed.
+            world.expect_health(40_000).await;
         }
         world.require(replayed.load(Relaxed), "the liar replays two old nonces");
         let number = world.handle(1).map(|handle| handle.state().nonce_number(6));

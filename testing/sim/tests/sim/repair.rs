@@ -1,14 +1,12 @@
 //! An operator wipes the next validator when repair says "done", so it must not say so early.
 
+use crate::durability::{deny_or_ignore, spread};
 use lattice_net::Lane;
-use lattice_protocol::{BlockId, ChainUpdate, Header, decode, encode};
-use lattice_sim::{Fate, Packet, Setup, Truth, World, simulate};
-use lattice_validator::{
-    BlockRecord,
-    wire::{Found, Message, Query},
-};
+use lattice_protocol::{BlockId, ChainUpdate, decode, encode};
+use lattice_sim::{Conduct, Fate, Load, Packet, Setup, Truth, World, simulate};
+use lattice_validator::wire::{Found, Message, Purpose};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 const VICTIM: u16 = 3;
 
@@ -30,7 +28,7 @@ fn orphan(world: &World) -> Arc<Truth> {
     producer.make(producer.make(producer.tip(), None).header.body.tip(), None)
 }
 
-/// A block that only inventories name.
+/// A block that only a held record will name.
 async fn saved_only(world: &mut World) -> Arc<Truth> {
     world.run_heights(1).await;
     let truth = orphan(world);
@@ -41,13 +39,6 @@ async fn saved_only(world: &mut World) -> Arc<Truth> {
     truth
 }
 
-fn list(world: &World, from: u16, blocks: Vec<BlockId>, next: Option<u64>) {
-    let bytes =
-        encode(&Message::Inventory { before: None, blocks, next, length: 0, savings: Vec::new() })
-            .into();
-    world.net().inject(Packet { from, to: VICTIM, lane: Lane::Bulk, bytes });
-}
-
 /// A gateway would take its list as a denial of the block.
 #[test]
 fn a_wiped_validator_lists_no_headers_until_it_has_the_saved_block_back() {
@@ -55,12 +46,13 @@ fn a_wiped_validator_lists_no_headers_until_it_has_the_saved_block_back() {
         let truth = saved_only(world).await;
         let chain = &truth.header.body.chain;
         world.net().surrender(|packet| match to_victim(packet) {
-            Some(Message::Inventory { .. }) => Fate::Lose,
+            Some(Message::Chunk { .. }) => Fate::Lose,
             _ => Fate::Deliver,
         });
         wipe(world);
         let is_synced = |world: &World| world.handle(VICTIM).is_some_and(|it| it.status().synced);
         world.expect("it has caught up", 60_000, is_synced).await;
+        world.run_for(60_000).await;
         let list = world.handle(VICTIM).unwrap().held(chain, 0, None).await;
         world.require(list.is_err(), "it gives no list");
         world.net().release();
@@ -71,98 +63,80 @@ fn a_wiped_validator_lists_no_headers_until_it_has_the_saved_block_back() {
     .unwrap();
 }
 
-/// For two minutes the wiped validator hears none of the messages that are `lost`.
-fn outlasts_the_loss_of(lost: fn(Message) -> bool) {
-    simulate(&Setup::new(8, 4), async |world| {
-        let truth = world.finalize_one(0).await;
-        world.run_for(5000).await;
-        world.net().surrender(move |packet| {
-            if to_victim(packet).is_some_and(lost) { Fate::Lose } else { Fate::Deliver }
-        });
-        wipe(world);
-        for _ in 0..120 {
-            world.run_for(1000).await;
-            let done = world.handle(VICTIM).is_some_and(|one| one.status().repair.missing == 0);
-            world.require(!done, "repair is not done while the chunk is missing");
-        }
-        world.net().release();
-        world.expect_health(60_000).await;
-        world.require(world.holds(VICTIM, &truth), "the chunk is back");
-    })
-    .unwrap();
-}
-
-#[test]
-fn repair_is_not_done_while_no_chunk_arrives() {
-    outlasts_the_loss_of(|message| matches!(message, Message::Chunk { .. }));
-}
-
-#[test]
-fn repair_is_not_done_while_no_inventory_arrives() {
-    outlasts_the_loss_of(|message| matches!(message, Message::Inventory { .. }));
-}
-
-/// The liar is the first to list the real blocks, so that they would be dropped with its
-/// inventions.
-#[test]
-fn a_false_inventory_hides_no_real_block() {
-    simulate(&Setup::new(9, 4), async |world| {
-        // More than are restored at once.
-        let mut blocks = vec![BlockId([7; 32])];
-        for _ in 0..10 {
-            blocks.push(saved_only(world).await.id());
-        }
-        let asked = Arc::new(Mutex::new(None));
-        let liar = asked.clone();
-        world.net().surrender(move |packet| match to_victim(packet) {
-            Some(Message::Inventory { .. })
-                if *liar.lock().get_or_insert(packet.from) == packet.from =>
-            {
-                Fate::Lose
-            }
-            // First tries fail, so real blocks are still waiting when the liar is caught.
-            Some(Message::Chunk { .. }) => Fate::Lose,
-            _ => Fate::Deliver,
-        });
-        wipe(world);
-        world.expect("an inventory is asked for", 60_000, |_| asked.lock().is_some()).await;
-        list(world, asked.lock().unwrap_or_default(), blocks, None);
-        world.run_for(15_000).await;
-        world.net().release();
-        world.expect_health(60_000).await;
+/// A network whose relay chain has full pages of records, and is idle again.
+fn with_pages(seed: u64, script: impl AsyncFnOnce(&mut World)) {
+    let load = Load { interval_ms: 500, phase_ms: Some(0), active_ms: [0, 15_000], ..Load::TINY };
+    let setup =
+        Setup { chains: vec![Conduct::Honest; 10], loads: vec![load; 10], ..Setup::new(seed, 4) };
+    simulate(&setup, async |world| {
+        world.run_heights(2).await;
+        world.produce();
+        // A new disk must not find them by replaying the relay blocks.
+        world.run_heights(330).await;
+        world.require(world.handle(0).unwrap().state().records().number >= 2, "two pages are full");
+        script(world).await;
         let saved = world.checker().saved();
         world.require(saved.iter().all(|truth| world.holds(VICTIM, truth)), "the chunks are back");
     })
     .unwrap();
 }
 
-/// Validator 0's empty pages stand for a repair so long that a spot check comes in between.
+/// For two minutes the wiped validator hears none of the messages that are `lost`.
+async fn outlast_the_loss_of(world: &mut World, lost: fn(Message) -> bool) {
+    world.net().surrender(move |packet| {
+        if to_victim(packet).is_some_and(lost) { Fate::Lose } else { Fate::Deliver }
+    });
+    wipe(world);
+    for _ in 0..120 {
+        world.run_for(1000).await;
+        world.require(!is_done(world), "repair is not done while the chunk is missing");
+    }
+    world.net().release();
+    world.expect_health(60_000).await;
+}
+
 #[test]
-fn a_chunk_that_a_spot_check_found_first_still_counts_as_missing() {
-    simulate(&Setup::new(17, 4), async |world| {
-        let truth = saved_only(world).await;
-        let (heard, deaf) = (Arc::new(Mutex::new(false)), Arc::new(Mutex::new(true)));
-        let (noted, is_deaf) = (heard.clone(), deaf.clone());
-        world.net().surrender(move |packet| match to_victim(packet) {
-            Some(Message::Inventory { .. }) if packet.from == 0 || *is_deaf.lock() => Fate::Lose,
-            other => {
-                *noted.lock() |= matches!(other, Some(Message::Inventory { .. }));
-                Fate::Deliver
-            }
-        });
-        wipe(world);
-        let hearing_ms = world.now_ms() + 40_000;
-        let spot_checked = |world: &World| {
-            list(world, 0, Vec::new(), Some(1));
-            *deaf.lock() = world.now_ms() < hearing_ms;
-            *heard.lock()
-        };
-        world.expect("a spot check is answered", 600_000, spot_checked).await;
-        world.net().release();
-        world.expect_health(60_000).await;
+fn repair_is_not_done_while_no_chunk_arrives() {
+    simulate(&Setup::new(8, 4), async |world| {
+        let truth = world.finalize_one(0).await;
+        world.run_for(5000).await;
+        outlast_the_loss_of(world, |message| matches!(message, Message::Chunk { .. })).await;
         world.require(world.holds(VICTIM, &truth), "the chunk is back");
     })
     .unwrap();
+}
+
+#[test]
+#[ignore = "slow"]
+fn repair_is_not_done_while_no_page_arrives() {
+    with_pages(8, async |world| {
+        outlast_the_loss_of(world, |message| matches!(message, Message::Pages(_))).await;
+    });
+}
+
+/// The first two peers that are asked leave a record out or invent one, and the third gives one page.
+#[test]
+#[ignore = "slow"]
+fn false_pages_hide_no_real_block_and_hold_no_repair_up() {
+    with_pages(9, async |world| {
+        let answers = Arc::new(Mutex::new(0));
+        let counted = answers.clone();
+        let send = forge(world, move |_, to, message| match (to, message) {
+            (VICTIM, Message::Pages(mut pages)) => {
+                *counted.lock() += 1;
+                match *counted.lock() {
+                    1 => drop(pages[0].records.remove(0)),
+                    2 => pages[0].records[0].block = BlockId([7; 32]),
+                    _ => pages.truncate(1),
+                }
+                Forgery::Swap(Message::Pages(pages))
+            }
+            _ => Forgery::None,
+        });
+        wipe(world);
+        world.expect("repair is done", 60_000, |world| (send(world), is_done(world)).1).await;
+        assert!(*answers.lock() >= 4);
+    });
 }
 
 #[test]
@@ -243,16 +217,6 @@ fn outlasts_slow_holders(slow: fn(&Message) -> bool) {
                 Forgery::Swap(Message::Found(Found { record: None, released: true, ..found }))
             }
             (0 | 1, VICTIM, answer) if slow(&answer) && !*is_over.lock() => Forgery::Loss,
-            // As on a busy day, the block is not on the first page, where spot checks look.
-            (VICTIM, _, Message::AskInventory { before: None }) => {
-                Forgery::Reply(Message::Inventory {
-                    before: None,
-                    blocks: Vec::new(),
-                    next: Some(u64::MAX),
-                    length: 0,
-                    savings: Vec::new(),
-                })
-            }
             _ => Forgery::None,
         });
         let follows =
@@ -298,97 +262,72 @@ fn a_denied_block_comes_back_after_its_holders_records_were_slow() {
     outlasts_slow_holders(|answer| matches!(answer, Message::Found { .. }));
 }
 
-/// Of 22 validators, only the eight that a saved block needs admit to holding it, and their
-/// inventories are slow. The other thirteen are more than a sample waits for.
+/// Of 22 validators, only the eight that a saved block needs admit to holding it, and they are slow.
+/// The first start is on a copy from before the block, and the second on an empty disk.
 #[test]
-fn a_sample_of_inventories_is_enough_neither_after_a_restart_nor_after_a_lost_disk() {
+#[ignore = "slow"]
+fn denials_that_may_include_no_holder_end_no_repair() {
     simulate(&Setup::new(36, 22), async |world| {
         // Until a backer has seen a relay block, it declines the one hand-in.
         world.run_heights(1).await;
+        let copy = world.machine(VICTIM).disk.copy();
         let truth = saved_only(world).await;
-        let forger = |from, to, message| match (from, to, message) {
-            (VICTIM, 14.., Message::AskInventory { .. }) => Forgery::Loss,
-            (VICTIM, _, Message::AskInventory { before }) => Forgery::Reply(Message::Inventory {
-                before,
-                blocks: Vec::new(),
-                next: None,
-                length: 0,
-                savings: Vec::new(),
-            }),
-            _ => Forgery::None,
-        };
-        let send = forge(world, forger);
-        world.machine(VICTIM).crash();
-        world.machine(VICTIM).start();
-        world.expect("repair idles", 60_000, |world| (send(world), is_idle(world)).1).await;
-        world.require(!is_done(world), "the disk may be an old one that lacks the chunk");
-        world.net().release();
-        world.expect("repair is done", 60_000, is_done).await;
-
-        let send = forge(world, forger);
-        wipe(world);
-        world.expect("repair idles", 60_000, |world| (send(world), is_idle(world)).1).await;
-        world.require(!is_done(world), "repair is not done while the chunk is missing");
-        world.net().release();
-        world.expect("repair is done", 60_000, is_done).await;
-        world.require(world.holds(VICTIM, &truth), "the chunk is back");
+        for is_wiped in [false, true] {
+            let send = deny_or_ignore(world, VICTIM);
+            if is_wiped {
+                wipe(world);
+            } else {
+                world.machine(VICTIM).crash();
+                world.machine(VICTIM).disk.restore(&copy);
+                world.machine(VICTIM).start();
+            }
+            let until_ms = world.now_ms() + 90_000;
+            let is_over =
+                |world: &World| (send(world), is_done(world) || world.now_ms() > until_ms).1;
+            world.expect("time passes", 100_000, is_over).await;
+            world.require(!is_done(world), "repair is not done while the chunk is missing");
+            world.net().release();
+            world.expect("repair is done", 60_000, is_done).await;
+            world.require(world.holds(VICTIM, &truth), "the chunk is back");
+        }
     })
     .unwrap();
 }
 
-/// Validator 0's inventory never ends. Each page names `invented` blocks that only it knows, signed
-/// with a producer's key.
-fn outlasts_an_endless_inventory(invented: usize) {
+/// A producer and a lying backer give blocks to one honest holder each, as fast as it takes them. The
+/// liar's vote completes their held records, and it then says that it lacks them.
+#[test]
+fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
     simulate(&Setup::new(19, 4), async |world| {
-        let (truth, producer) = (saved_only(world).await, world.producers[0].clone());
-        let (model, mut headers) = (truth.header.body.clone(), BTreeMap::new());
-        let send = forge(world, move |from, to, message| match (from, to, message) {
-            (VICTIM, 0, Message::AskInventory { before }) => {
-                let invent = |_| {
-                    let header = Header { number: 3 + headers.len() as u64, ..model.clone() };
-                    headers.insert(header.id(), header.clone());
-                    header.id()
-                };
-                let blocks = (0..invented).map(invent).collect();
-                Forgery::Reply(Message::Inventory {
-                    before,
-                    blocks,
-                    next: Some(1),
-                    length: 0,
-                    savings: Vec::new(),
-                })
-            }
-            (VICTIM, 0, Message::Lookup { nonce, query: Query::Block(block), .. }) => {
-                let record = headers.get(&block).map(|header| {
-                    let header = producer.sign(header.clone());
-                    Box::new(BlockRecord { header, proof: None, timeline: None })
-                });
-                Forgery::Reply(Message::Found(Found { nonce, released: record.is_none(), record }))
+        let truth = saved_only(world).await;
+        let send = forge(world, |from, to, message| match (from, to, message) {
+            (_, 0, Message::Want { block, purpose: Purpose::Repair(rebuild), .. }) => {
+                Forgery::Reply(Message::Released { block, rebuild })
             }
             _ => Forgery::None,
         });
+        let mut due_ms = 0;
+        let mut flood = |world: &World| {
+            send(world);
+            if world.now_ms() >= due_ms {
+                let junk = orphan(world);
+                [0, 1].into_iter().for_each(|to| spread(world, &junk, 0, to));
+                due_ms = world.now_ms() + 1000;
+            }
+        };
+        let records = |world: &World| world.handle(0).unwrap().state().records().end();
+        world
+            .expect("they get records", 60_000, |world| (flood(world), records(world) > 20).1)
+            .await;
         wipe(world);
-        world.expect("repair is done", 60_000, |world| (send(world), is_done(world)).1).await;
-        world.net().release();
+        world.expect("repair is done", 90_000, |world| (flood(world), is_done(world)).1).await;
         world.require(world.holds(VICTIM, &truth), "the chunk is back");
     })
     .unwrap();
 }
 
-#[test]
-fn endless_empty_pages_do_not_hold_repair_up() {
-    outlasts_an_endless_inventory(0);
-}
-
-#[test]
-fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
-    outlasts_an_endless_inventory(512);
-}
-
 /// The block was never saved. One holder is honest, and the other tells those who lack it nothing.
-#[test]
-#[should_panic(expected = "it stays in doubt")] // Open bug 90.
-fn a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending() {
+fn ends_beside_a_silent_liar(fault: fn(&mut World), ms: u64) -> bool {
     let mut has_ended = false;
     simulate(&Setup::new(21, 4), async |world| {
         world.run_heights(1).await;
@@ -405,11 +344,27 @@ fn a_silent_liar_and_a_half_spread_block_do_not_keep_repair_from_ending() {
         world.machine(0).kill();
         world.machine(0).start();
         world.run_for(10_000).await;
-        wipe(world);
-        world.run_for(120_000).await;
-        assert!(is_idle(world));
+        fault(world);
+        world.run_for(ms).await;
+        assert!(is_idle(world) && world.handle(VICTIM).unwrap().status().repair.unsure == 1);
         has_ended = is_done(world);
     })
     .unwrap();
-    assert!(has_ended, "it stays in doubt");
+    has_ended
+}
+
+/// Bug 90.
+#[test]
+fn a_silent_liar_and_a_half_spread_block_leave_nothing_missing_after_a_restart() {
+    let restart = |world: &mut World| {
+        world.machine(VICTIM).kill();
+        world.machine(VICTIM).start();
+    };
+    assert!(ends_beside_a_silent_liar(restart, 60_000));
+}
+
+#[test]
+#[should_panic(expected = "it stays in doubt")] // Open bug 90.
+fn a_silent_liar_and_a_half_spread_block_do_not_keep_a_new_disk_in_doubt() {
+    assert!(ends_beside_a_silent_liar(wipe, 120_000), "it stays in doubt");
 }

@@ -3,6 +3,7 @@
 mod kept_too_long;
 mod vouched_ages;
 
+use crate::durability::{is_for_a_record, spread};
 use lattice_adversary::Behaviour::{BackInvalid, CorruptChunks, WithholdChunks};
 use lattice_net::Lane;
 use lattice_protocol::{RulingKind, ValidatorIndex, decode, encode};
@@ -17,7 +18,7 @@ use std::{collections::BTreeSet, sync::Arc};
 const HOUR_MS: u64 = 3_600_000;
 const PERIOD: u64 = 3;
 
-/// Chunks are pruned only after three whole periods.
+/// After a stall the relay chain's clock moves only once the votes from before it have lapsed.
 const PRUNING_HEIGHTS: u64 = 5 * PERIOD;
 
 /// Empties every cache, and shows that what was decided before is on disk.
@@ -38,6 +39,14 @@ async fn switch_off_for(world: &mut World, validator: ValidatorIndex, ms: u64) {
 
 fn holders(world: &World, truth: &Truth) -> Vec<ValidatorIndex> {
     world.checker().honest().iter().copied().filter(|&one| world.holds(one, truth)).collect()
+}
+
+/// Bug 85. Nobody keeps it for longer than the others, and nobody restores it.
+async fn expect_freed(world: &mut World, truth: &Truth) {
+    assert_eq!(holders(world, truth), [0; 0], "its space is freed without a restart");
+    restart_all(world).await;
+    world.expect_health(60_000).await;
+    assert_eq!(holders(world, truth), [0; 0], "its space is freed");
 }
 
 /// A block that is saved, and never included because its parent is missing.
@@ -127,8 +136,8 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
         let day_over_ms = world.now_ms() + 24 * HOUR_MS;
         world.age_until(day_over_ms - HOUR_MS).await;
         restart_all(world).await;
-        let period = world.handle(1).unwrap().state().period();
-        let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), period }).into();
+        let tick = world.handle(1).unwrap().state().tick();
+        let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), tick }).into();
         world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
         world.run_for(1000).await;
         world.require(world.holds(1, &truth), "it is held when it is asked for");
@@ -166,7 +175,7 @@ fn a_pruned_chunk_is_not_served_from_the_cache() {
 }
 
 /// Two of four restore a saved block after 12 hours. It returns two hours after the day is over.
-async fn restored_at_half_time(world: &mut World) -> (Arc<Truth>, u64) {
+async fn restored_at_half_time(world: &mut World) -> Arc<Truth> {
     world.run_heights(1).await;
     let producer = world.producers[0].clone();
     let truth = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
@@ -186,41 +195,33 @@ async fn restored_at_half_time(world: &mut World) -> (Arc<Truth>, u64) {
     restart_all(world).await;
     world.require((0..4).all(|one| world.holds(one, &truth)), "it lasts its day");
     world.age_until(day_over_ms + 2 * HOUR_MS).await;
-    // Enough still hold it, and a restart reads their inventories.
-    restart_all(world).await;
-    (truth, day_over_ms)
+    truth
 }
 
 #[test]
-fn repair_gives_a_block_that_was_only_saved_one_life_and_no_more() {
+fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
-        let (truth, day_over_ms) = restored_at_half_time(world).await;
-        world.expect_health(60_000).await;
-        world.run_for(60_000).await;
-        assert_eq!(holders(world, &truth), [2, 3], "who has let it go does not restore it");
-        world.age_until(day_over_ms + 14 * HOUR_MS).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
-        restart_all(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
+        let truth = restored_at_half_time(world).await;
+        expect_freed(world, &truth).await;
     })
     .unwrap();
 }
 
-/// Validator 6 is off for two hours of a saved block's day, and so is the last to hold it.
+/// A liar sends validator 6 its chunk again after two hours, so that it is the last to hold it.
 async fn left_with_one_holder(world: &mut World) -> Arc<Truth> {
     let truth = saved_only(world).await;
     world.run_for(1000).await;
     // A stall would keep the chunks, so the relay chain goes on after the first hour.
-    world.machine(6).kill();
     world.age(HOUR_MS).await;
-    switch_off_for(world, 6, HOUR_MS).await;
+    world.age(HOUR_MS).await;
+    spread(world, &truth, 0, 6);
     world.age(24 * HOUR_MS).await;
     restart_all(world).await;
     assert_eq!(holders(world, &truth), [6]);
     truth
 }
 
-/// A validator that was switched off prunes late, so for a while it alone has a chunk. The liars'
+/// For a while one validator alone has a chunk. The liars'
 /// silence keeps those who lack theirs from being enough. A slow clock delays nothing.
 #[test]
 fn a_block_that_was_only_saved_is_gone_once_its_last_holder_has_pruned() {
@@ -245,7 +246,8 @@ fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_da
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(22, 7) }, async |world| {
         let truth = saved_only(world).await;
         world.run_for(1000).await;
-        switch_off_for(world, 6, 23 * HOUR_MS).await;
+        world.age(23 * HOUR_MS).await;
+        spread(world, &truth, 0, 6);
         world.age(3 * HOUR_MS).await;
         restart_all(world).await;
         assert_eq!(holders(world, &truth), [6]);
@@ -264,9 +266,11 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(23, 7) }, async |world| {
         let lose_bulk_to = |first| {
-            move |packet: &Packet| match packet.lane == Lane::Bulk && packet.to >= first {
-                true => Fate::Lose,
-                false => Fate::Deliver,
+            move |packet: &Packet| match decode(&packet.bytes) {
+                _ if packet.lane == Lane::Bulk && packet.to >= first => Fate::Lose,
+                // No record tells the two of it, so the clients' rebuilds are the only ones.
+                Ok(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
+                _ => Fate::Deliver,
             }
         };
         world.net().surrender(lose_bulk_to(5));
@@ -311,12 +315,16 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     .unwrap();
 }
 
-/// Chunks go only as periods pass, so on a slow relay chain they outlive their block's proof.
+/// Chunks go only as the relay chain's clock moves, so while that stands they outlive their block's proof.
 #[test]
 fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(27, 4) }, async |world| {
         let (parent, tip) = (world.finalize_one(0).await, world.finalize_one(0).await);
         world.run_heights(5).await;
+        world.net().surrender(|packet| match decode(&packet.bytes) {
+            Ok(Message::Attest(_)) if packet.lane == Lane::Duty => Fate::Lose,
+            _ => Fate::Deliver,
+        });
         for (hours, proof_status) in [(26, 200), (26, 410)] {
             world.machines.iter().for_each(Machine::pause);
             world.skip(hours * HOUR_MS).await;
@@ -358,11 +366,11 @@ fn late_sibling(final_for_ms: u64) -> (bool, Option<Missing>) {
             }
         });
         // Validator 0 plays the lying backer.
-        let period = world.handle(0).unwrap().state().period();
+        let tick = world.handle(0).unwrap().state().tick();
         for to in 1..4 {
             let chunk = late.chunks.chunk(world.validator_set().thresholds().chunk_of(&block, to));
             let delivery =
-                ChunkDelivery { header: late.header.clone(), period, backers: vec![], chunk };
+                ChunkDelivery { header: late.header.clone(), tick, backers: vec![], chunk };
             let message = Message::ChunkDelivery(Box::new(delivery));
             let (lane, bytes) = (message.lane(), encode(&message).into());
             world.net().inject(Packet { from: 0, to, lane, bytes });
@@ -444,7 +452,7 @@ async fn saved_twice_and_restored(world: &mut World) -> Arc<Truth> {
     restart_all(world).await;
     let day_over_ms = save_again(world, &truth).await + 24 * HOUR_MS;
 
-    // The relay chain goes on, so that the votes' periods end.
+    // The relay chain goes on, so that the votes lapse.
     world.age(HOUR_MS / 4).await;
     restart_all(world).await;
     world.age_until(day_over_ms - HOUR_MS / 6).await;
@@ -452,26 +460,21 @@ async fn saved_twice_and_restored(world: &mut World) -> Arc<Truth> {
     wipe_and_repair(world, 5).await;
     world.require(world.holds(5, &truth), "its chunk is back");
     world.age_until(day_over_ms + HOUR_MS).await;
-    restart_all(world).await;
     truth
 }
 
-/// The second saving is so soon after the first that no holder moves its deadline.
+/// The second saving comes 50 minutes after the first.
 #[test]
 fn repair_restores_a_block_that_was_saved_twice_in_the_last_minutes_of_its_second_day() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(24, 7) }, async |world| {
         let truth = saved_twice_and_restored(world).await;
-        assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
-        world.age(25 * HOUR_MS).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
-        restart_all(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
+        expect_freed(world, &truth).await;
     })
     .unwrap();
 }
 
 /// An orphan is saved again, and validator 5 restores it. It returns two hours after its new day.
-async fn orphaned_and_restored(world: &mut World) -> (Arc<Truth>, u64) {
+async fn orphaned_and_restored(world: &mut World) -> Arc<Truth> {
     world.run_heights(1).await;
     // It must be included before anybody has found its ancestor invalid.
     world.machines[2..].iter().for_each(|machine| machine.set_check_ms(5000));
@@ -496,22 +499,17 @@ async fn orphaned_and_restored(world: &mut World) -> (Arc<Truth>, u64) {
     restart_all(world).await;
     world.require(world.holds(5, &truth), "a restored chunk lasts as long as the others");
     world.age_until(day_over_ms + 2 * HOUR_MS).await;
-    restart_all(world).await;
-    (truth, day_over_ms)
+    truth
 }
 
 #[test]
 fn an_orphan_that_is_saved_again_lasts_a_day_from_then() {
     let liars = vec![(0, vec![BackInvalid]), (1, vec![BackInvalid])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(25, 7) }, async |world| {
-        let (truth, day_over_ms) = orphaned_and_restored(world).await;
-        assert_eq!(holders(world, &truth), [5], "only the restored chunk has a later life");
+        let truth = orphaned_and_restored(world).await;
+        expect_freed(world, &truth).await;
         let answer = world.rebuild(2, truth.id()).await;
         world.require(answer == Err(Missing::Expired), "the answer is \"expired\"");
-        world.age_until(day_over_ms + 14 * HOUR_MS).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed without a restart");
-        restart_all(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
     })
     .unwrap();
 }

@@ -115,8 +115,8 @@ fn a_search_is_the_same_on_any_number_of_cores() {
 /// The kinds that some step's plain way needs. Every other kind is a hint.
 const NEEDED: &str = "Vote Certificate Resolver Hello Shown Entries Piece WantBlock WantFinals \
     Finals WantSnapshot Snapshot ChunkDelivery AskAvailabilityVote AvailabilityVote Backing Share \
-    Assignments Approvals Calls Want Chunk Lookup Found AskInventory Inventory AskHeight Height \
-    AskExpired Expired AskEpoch Epoch WantTime Time Intent Intents Wants Chunks Attest";
+    Assignments Approvals Calls Want Chunk Lookup Found AskPages Pages AskHeight Height \
+    AskExpired Expired WantTime Time Intent Intents Wants Chunks Attest";
 
 #[test]
 fn no_block_waits_a_minute_with_every_hint_dropped_and_every_liars_hint_false() {

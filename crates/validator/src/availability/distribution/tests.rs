@@ -23,8 +23,8 @@ fn sent_after(h: &mut Harness, distribution: &mut Distribution, ms: u64) -> Vec<
 
 fn vote(h: &mut Harness, distribution: &mut Distribution, block: &Block, from: &[ValidatorIndex]) {
     for &holder in from {
-        let (keys, period) = (&h.net.keys[usize::from(holder)], h.ctx.state.period());
-        let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, period);
+        let (keys, tick) = (&h.net.keys[usize::from(holder)], h.ctx.state.tick());
+        let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, tick);
         distribution.on_availability_vote(&mut h.ctx, holder, &vote);
     }
 }
@@ -125,8 +125,8 @@ fn a_backer_that_trickles_is_covered_for_all_the_same() {
 fn holders_whose_votes_came_before_the_bundle_are_sent_nothing() {
     let mut h = Harness::new(VALIDATORS);
     let block = h.block(&chain(0), 1000);
-    let (keys, period) = (&h.net.keys[5], h.ctx.state.period());
-    let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, period);
+    let (keys, tick) = (&h.net.keys[5], h.ctx.state.tick());
+    let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, tick);
     let (backers, early) = (vec![0, 1, 2], [(5, &vote)]);
     let mut distribution =
         Distribution::start(&mut h.ctx, block.header, block.encoding, backers, &early);
@@ -198,7 +198,7 @@ fn a_known_forgers_vote_is_used_only_when_the_others_have_not_sufficed() {
 }
 
 #[test]
-fn a_holder_that_voted_for_another_period_is_asked_for_ours() {
+fn a_holder_that_voted_for_another_tick_is_asked_for_ours() {
     let mut h = Harness::new(VALIDATORS);
     let (mut distribution, block) = start(&mut h, [0, 1, 2]);
     h.sent();
@@ -206,7 +206,7 @@ fn a_holder_that_voted_for_another_period_is_asked_for_ours() {
     distribution.on_availability_vote(&mut h.ctx, 7, &vote);
     let sent = h.sent();
     assert!(
-        matches!(&sent[..], [(to, Message::AskAvailabilityVote { period: 0, .. })] if to == &[7])
+        matches!(&sent[..], [(to, Message::AskAvailabilityVote { tick: 0, .. })] if to == &[7])
     );
 }
 

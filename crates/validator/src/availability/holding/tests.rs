@@ -12,7 +12,7 @@ const BACKER: ValidatorIndex = 1;
 
 fn delivery(h: &Harness, block: &Block) -> ChunkDelivery {
     let (header, chunk) = (block.header.clone(), h.chunk_of(block, h.ctx.me));
-    ChunkDelivery { header, period: h.ctx.state.period(), backers: vec![2], chunk }
+    ChunkDelivery { header, tick: h.ctx.state.tick(), backers: vec![2], chunk }
 }
 
 /// Whether the chunk went to the disk.
@@ -22,8 +22,8 @@ fn deliver(h: &mut Harness, holder: &mut Holder, delivery: ChunkDelivery) -> boo
 }
 
 fn sync(h: &mut Harness, holder: &mut Holder, block: &Block) {
-    let (held, period) = (h.hold(block.id), h.ctx.state.period());
-    holder.on_held(&mut h.ctx, period, block.id, Some(held));
+    let (held, tick) = (h.hold(block.id), h.ctx.state.tick());
+    holder.on_held(&mut h.ctx, tick, block.id, Some(held));
 }
 
 /// A holder whose chunk of a block is on its way to the disk.
@@ -56,7 +56,7 @@ fn a_fenced_validator_keeps_the_chunk_but_does_not_vote() {
 }
 
 #[test]
-fn only_the_right_chunk_of_a_producers_block_is_kept_and_only_near_its_period() {
+fn only_the_right_chunk_of_a_producers_block_is_kept_and_only_near_its_tick() {
     let (mut h, mut holder) = (Harness::new(7), Holder::default());
     let (block, other) = (h.block(&chain(0), 1000), h.block(&chain(0), 999));
     let good = delivery(&h, &block);
@@ -70,7 +70,7 @@ fn only_the_right_chunk_of_a_producers_block_is_kept_and_only_near_its_period() 
         ("another block's", ChunkDelivery { chunk: foreign_chunk, ..good.clone() }),
         ("a stranger's", ChunkDelivery { header: by_a_stranger, ..good.clone() }),
         ("a forged header's", ChunkDelivery { header: forged, ..good.clone() }),
-        ("a far-off period's", ChunkDelivery { period: good.period + 2, ..good.clone() }),
+        ("a far-off tick's", ChunkDelivery { tick: good.tick + 2, ..good.clone() }),
     ];
     for (whose, delivery) in bad {
         assert!(!deliver(&mut h, &mut holder, delivery), "{whose} chunk was kept");
@@ -83,12 +83,12 @@ fn a_vote_is_repeated_only_while_its_chunk_is_still_here() {
     let (mut h, mut holder, block) = writing();
     sync(&mut h, &mut holder, &block);
     h.sent();
-    let period = h.ctx.state.period();
-    holder.on_ask(&mut h.ctx, 4, block.id, period);
+    let tick = h.ctx.state.tick();
+    holder.on_ask(&mut h.ctx, 4, block.id, tick);
     assert!(matches!(&h.sent()[..], [(to, Message::AvailabilityVote(_))] if to == &[4]));
 
     h.lose_chunk(block.id);
-    holder.on_ask(&mut h.ctx, 4, block.id, period);
+    holder.on_ask(&mut h.ctx, 4, block.id, tick);
     assert!(h.ctx.effects.is_empty());
 }
 
@@ -129,4 +129,41 @@ fn signed_again(peers: std::ops::Range<u8>) -> usize {
 fn asking_for_votes_uses_up_a_peers_budget_and_at_most_a_quarter_of_the_room() {
     assert_eq!(signed_again(1..2), 73);
     assert_eq!(signed_again(1..7), MOST_WRITING / 4);
+}
+
+/// Whether an ask for the present tick has the holder sign.
+fn signs_again(h: &mut Harness, holder: &mut Holder, block: &Block) -> bool {
+    let tick = h.ctx.state.tick();
+    holder.on_ask(&mut h.ctx, 4, block.id, tick);
+    !h.jobs().is_empty()
+}
+
+#[test]
+fn a_holder_signs_for_free_for_half_an_hour_and_never_for_a_tick_that_has_lapsed() {
+    let (mut h, mut holder, block) = writing();
+    sync(&mut h, &mut holder, &block);
+    h.net.tick(VOTE_TICKS + 1);
+    h.follow();
+    h.sent();
+    holder.on_ask(&mut h.ctx, 4, block.id, 0);
+    assert!(h.ctx.effects.is_empty());
+    h.age(1_799_999);
+    h.ctx.disk.ages.note(&h.ctx.state);
+    assert!(signs_again(&mut h, &mut holder, &block));
+    holder.writing.clear();
+    h.age(1);
+    assert!(!signs_again(&mut h, &mut holder, &block));
+    let again = delivery(&h, &block);
+    assert!(deliver(&mut h, &mut holder, again), "its chain pays for a second saving");
+}
+
+#[test]
+fn a_holder_whose_tick_ends_during_the_write_signs_for_both() {
+    let (mut h, mut holder, block) = writing();
+    let held = h.hold(block.id);
+    h.net.tick(1);
+    h.follow();
+    holder.on_held(&mut h.ctx, 0, block.id, Some(held));
+    let tick = |(_, sent)| if let Message::AvailabilityVote(vote) = sent { vote.tick } else { 9 };
+    assert_eq!(Vec::from_iter(h.sent().into_iter().map(tick)), [0, 1]);
 }

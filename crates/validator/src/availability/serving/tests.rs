@@ -4,7 +4,7 @@ use crate::{
     harness::Harness,
     jobs::Job,
     reads::{jobs::ReadsJob, serving::RecordServer},
-    repair::serving::on_ask_inventory,
+    repair::serving::on_ask_pages,
     wire::Query,
 };
 use lattice_relay::testing::chain;
@@ -51,7 +51,7 @@ fn a_peer_that_spends_one_budget_keeps_the_others() {
     };
     assert!((0..10_000).any(|_| !is_answered(&mut h, Purpose::Client(0))));
     assert!(is_answered(&mut h, Purpose::Approval));
-    records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
     assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { .. })]));
 }
 
@@ -74,10 +74,10 @@ fn a_validator_that_is_behind_says_nothing_of_a_final_block() {
     let (mut h, mut records) = (Harness::new(7), RecordServer::default());
     let serial = h.net.include(&chain(0));
     h.net.approve(serial);
-    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
     assert!(h.ctx.effects.is_empty());
     h.follow();
-    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1), false);
+    records.on_lookup(&mut h.ctx, 1, 0, Query::Final(chain(0), 1));
     assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { from: 1, .. })]));
 }
 
@@ -92,20 +92,14 @@ fn reads_of_old_chunks_leave_room_for_a_pending_blocks() {
 }
 
 #[test]
-fn a_peer_has_a_budget_of_inventories() {
+fn a_peer_has_a_budget_of_pages() {
     let (mut h, mut records) = (Harness::new(7), RecordServer::default());
-    let page = Message::Inventory {
-        before: None,
-        blocks: Vec::new(),
-        next: None,
-        length: 0,
-        savings: Vec::new(),
-    };
+    let page = Message::Pages(Vec::new());
     for _ in 0..300 {
-        on_ask_inventory(&mut h.ctx, &mut records, 1, None);
+        on_ask_pages(&mut h.ctx, &mut records, 1, 0);
         h.jobs().iter().for_each(|_| records.on_answer(&mut h.ctx, 1, &page));
     }
-    assert_eq!(h.sent().len(), 200);
+    assert_eq!(h.sent().len(), 40);
 }
 
 #[test]
@@ -115,10 +109,9 @@ fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
         let (mut h, mut server) = (Harness::new(7), ChunkServer::default());
         let mut records = RecordServer::default();
         (h.facts().mode, h.facts().disk.is_intact) = (mode, Box::new(move || is_intact));
-        h.ctx.standing.is_loss_announced = !is_intact;
         server.on_want(&mut h.ctx, 1, BlockId::ZERO, Purpose::Repair(9), false);
         assert!(matches!(h.sent()[..], [(_, Message::Lost { .. }), (_, Message::Lack { .. })]));
-        records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO), false);
+        records.on_lookup(&mut h.ctx, 1, 0, Query::Block(BlockId::ZERO));
         assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { may_deny: false, .. })]));
     }
 }

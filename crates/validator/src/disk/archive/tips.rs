@@ -1,8 +1,7 @@
 //! A chain's head must stay provable however long it is idle, so the proof of its newest final block
 //! is kept until it has another.
 //!
-//! The usual records still expire, since the life of the block's chunks follows from them. This one
-//! is written only then, so a busy chain costs nothing.
+//! The usual records still expire. This one is written only then, so a busy chain costs nothing.
 
 use super::{Archive, BlockRecord, key, read};
 use crate::{Error, wire::Query};

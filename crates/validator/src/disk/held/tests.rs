@@ -75,7 +75,7 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
         let (store, archive) = (open("chunks").await, open("archive").await);
         let ages = Ages::frozen(net.validator_set.params());
         let rulings = Archive::open(archive.clone(), ages.clone()).await;
-        let start = || Chunks::new(store.clone(), archive.clone(), ages.clone());
+        let start = || Chunks::new(store.clone(), archive.clone());
         let (code, mut chunks) = (code(&net.validator_set), start());
         let encoding = code.encode(b"any");
         let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();
@@ -118,7 +118,7 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
                     disk.fail_reads(0);
                     context.sleep(Duration::from_secs(70)).await;
                 }
-                Step::Pruned => chunks.prune(u64::MAX).await.unwrap(),
+                Step::Pruned => (chunks.release_all(), chunks.prune().await.unwrap()).0,
                 Step::Restart => chunks = start(),
             }
         }

@@ -19,7 +19,7 @@ fn look_up(
 ) -> (Result<BlockRecord, Failure>, Vec<usize>) {
     let (mut lookups, mut waves) = (Lookups::default(), Vec::new());
     let (reply, mut answer) = oneshot::channel();
-    lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Client(reply));
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Client(reply));
     for _ in 0..10 {
         for (wave, _) in h.sent() {
             waves.push(wave.len());
@@ -89,11 +89,11 @@ fn denials_of_an_earlier_question_do_not_count() {
 fn one_peer_cannot_deny_for_all() {
     let (mut h, mut lookups) = (Harness::new(VALIDATORS), Lookups::default());
     let block = BlockId::ZERO;
-    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Some(9), Waiter::Repair(block));
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Repair(block));
     let [(first_wave, _)] = &h.sent()[..] else { panic!("no wave") };
-    assert!(first_wave.contains(&9), "the peer that is thought to know is asked first");
+    let liar = first_wave[0];
     for _ in 0..3 {
-        (0..VALIDATORS).for_each(|_| lookups.on_found(&mut h.ctx, 9, found(None)));
+        (0..VALIDATORS).for_each(|_| lookups.on_found(&mut h.ctx, liar, found(None)));
         h.pass(h.ctx.policy.answer_ms);
         lookups.on_tick(&mut h.ctx);
     }
@@ -121,12 +121,12 @@ fn a_flood_of_clients_is_refused_and_repair_is_not() {
     let (block, query) = (BlockId::ZERO, Query::Block(BlockId::ZERO));
     let is_refused = |nonce| {
         let (reply, mut answer) = oneshot::channel();
-        lookups.start(&mut h.ctx, nonce, query.clone(), None, Waiter::Client(reply));
+        lookups.start(&mut h.ctx, nonce, query.clone(), Waiter::Client(reply));
         matches!(answer.try_recv(), Ok(Err(Failure::Busy)))
     };
     assert!((1..1000).any(is_refused));
     h.sent();
-    lookups.start(&mut h.ctx, 0, query, None, Waiter::Repair(block));
+    lookups.start(&mut h.ctx, 0, query, Waiter::Repair(block));
     assert_eq!(h.sent().len(), 1);
 }
 
@@ -143,7 +143,7 @@ fn only_so_many_lookups_at_once_may_ask_everybody() {
     let (mut h, mut lookups) = (Harness::new(74), Lookups::default());
     for nonce in 0..150 {
         let waiter = Waiter::Client(oneshot::channel().0);
-        lookups.start(&mut h.ctx, nonce, Query::Block(BlockId([1; 32])), None, waiter);
+        lookups.start(&mut h.ctx, nonce, Query::Block(BlockId([1; 32])), waiter);
     }
     for _ in 0..2 {
         h.pass(h.ctx.policy.answer_ms);
@@ -170,7 +170,7 @@ fn the_word_of_those_who_are_not_whole_ends_a_repair_and_proves_nothing_to_a_cli
     let (mut h, mut lookups) = (Harness::new(4), Lookups::default());
     let (block, lost) = (BlockId::ZERO, Found { released: false, ..found(None) });
     assert_eq!(look_up(&mut h, block, |_| Some(lost.clone())).0.unwrap_err(), Failure::Scarce);
-    lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Repair(block));
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Repair(block));
     for from in [1, 2, 3, 0] {
         lookups.on_found(&mut h.ctx, from, lost.clone());
     }
@@ -214,7 +214,7 @@ fn a_peer_that_forged_a_record_has_none_verified_for_a_while() {
     let (block, mut forged) = (genuine.header.body.id(), genuine.clone());
     forged.proof.as_mut().unwrap().ruling.kind = lattice_protocol::RulingKind::Final;
     let mut is_taken = |h: &mut Harness, from, record: &BlockRecord| {
-        lookups.start(&mut h.ctx, NONCE, Query::Block(block), None, Waiter::Repair(block));
+        lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Repair(block));
         lookups.on_found(&mut h.ctx, from, found(Some(record.clone())));
         lookups.for_repair.pop().is_some()
     };

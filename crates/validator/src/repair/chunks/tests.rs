@@ -1,53 +1,143 @@
-mod proof;
-
 use super::*;
-use crate::{harness::Harness, jobs::Job, repair::jobs::RepairJob};
+use crate::{
+    Progress,
+    harness::Harness,
+    jobs::Job,
+    repair::ledger::{Reviewed, Start as From},
+    wire::Message,
+};
+use lattice_protocol::{Digest, VOTE_TICKS, ValidatorIndex};
+use lattice_relay::{Page, PageLink};
 
-fn block(number: u8) -> BlockId {
-    BlockId([number; 32])
+fn block(number: u64) -> BlockId {
+    BlockId(Digest::of("block", &number).0)
 }
 
-fn begun(h: &mut Harness) -> Vec<BlockId> {
-    let recalled =
-        |job| if let Job::Repair(RepairJob::Recall(block)) = job { Some(block) } else { None };
-    h.jobs().into_iter().filter_map(recalled).collect()
+fn records(numbers: RangeInclusive<u64>, is_ruled: bool) -> Vec<Record> {
+    numbers.map(|number| Record { block: block(number), tick: 0, is_ruled }).collect()
 }
 
-/// Lets any pause run out. Gives the blocks whose repair then begins.
-fn wait(h: &mut Harness, repair: &mut Repair) -> Vec<BlockId> {
-    h.pass(h.ctx.policy.silence_ms);
-    repair.on_tick(&mut h.ctx);
-    begun(h)
+/// A validator of four that has just started, with a disk that the test plays.
+struct Rig {
+    h: Harness,
+    repair: Repair,
+    pages: Vec<Vec<Record>>,
+    /// Where the first reading of the records stops.
+    hole: Option<PageLink>,
+    is_marked: bool,
 }
 
-/// A validator of four that has lost its disk, and whose three peers have sent these inventories.
-fn wiped(lists: [&[BlockId]; 3]) -> (Harness, Repair) {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    repair.on_synced(&h.ctx);
-    repair.on_tick(&mut h.ctx);
-    for (peer, list) in (1..).zip(lists) {
-        repair.on_inventory(&mut h.ctx, peer, None, list.to_vec(), None);
+impl Rig {
+    fn new(is_intact: bool, pages: Vec<Vec<Record>>) -> Self {
+        let mut h = Harness::new(4);
+        h.facts().disk.is_intact = Box::new(move || is_intact);
+        Self { h, repair: Repair::default(), pages, hole: None, is_marked: false }
     }
-    (h, repair)
-}
 
-fn is_done(h: &mut Harness, repair: &mut Repair) -> bool {
-    repair.on_tick(&mut h.ctx);
-    repair.on_tick(&mut h.ctx);
-    let is_marked = h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::MarkIntact)));
-    assert_eq!(is_marked, repair.progress(&h.ctx).missing == 0);
-    is_marked
+    /// Its old votes have lapsed.
+    fn wiped(records: Vec<Record>) -> Self {
+        let mut rig = Self::new(false, vec![records]);
+        rig.tick(VOTE_TICKS + 2);
+        rig
+    }
+
+    /// Does the disk's jobs, and gives the blocks whose repair has begun.
+    fn begun(&mut self) -> Vec<BlockId> {
+        let mut begun = Vec::new();
+        while let jobs @ [_, ..] = &mut self.h.jobs()[..] {
+            for job in jobs {
+                let ctx = &mut self.h.ctx;
+                match job {
+                    Job::Repair(RepairJob::Recall(block, _)) => begun.push(*block),
+                    Job::Repair(RepairJob::MarkIntact) => self.is_marked = true,
+                    Job::Repair(RepairJob::Review(review)) => {
+                        let count = |page: &[Record], is_ruled| {
+                            page.iter().filter(|it| it.is_ruled == is_ruled).count() as u64
+                        };
+                        let lack = |page: &Vec<_>| Lack {
+                            ruled: count(page, true),
+                            held: count(page, false),
+                            ..Lack::default()
+                        };
+                        let reviewed = match review.start {
+                            From::Hole(link, _) => {
+                                Reviewed { filled: Some((link.number, 0)), ..Reviewed::default() }
+                            }
+                            From::Newest { .. } => Reviewed {
+                                read: Some(0),
+                                filled: None,
+                                hole: self.hole.map(|link| (link, 0)),
+                                lacking: (0..).zip(self.pages.iter().map(lack)).collect(),
+                            },
+                        };
+                        self.repair.ledger.on_reviewed(ctx, reviewed);
+                    }
+                    Job::Repair(RepairJob::OpenPage(_, number)) => {
+                        let mut lacking = self.pages[*number as usize].clone();
+                        lacking.retain(|record| !ctx.disk.chunks.contains(&record.block));
+                        self.repair.on_opened(ctx, 0, Some(lacking));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        begun
+    }
+
+    fn pass(&mut self, ms: u64) -> Vec<BlockId> {
+        self.h.pass(ms);
+        self.repair.on_tick(&mut self.h.ctx);
+        self.begun()
+    }
+
+    /// Lets any pause between two tries run out.
+    fn wait(&mut self) -> Vec<BlockId> {
+        self.pass(self.h.ctx.policy.silence_ms)
+    }
+
+    fn tick(&mut self, ticks: u64) {
+        (0..2).for_each(|_| drop(self.pass(0)));
+        self.h.net.tick(ticks);
+        self.h.follow();
+        self.pass(0);
+    }
+
+    fn end(&mut self, block: BlockId, outcome: Outcome) {
+        if let Outcome::Restored(_) = outcome {
+            self.h.hold(block);
+        }
+        self.repair.on_outcome(&mut self.h.ctx, block, outcome);
+    }
+
+    fn fail_for(&mut self, rounds: u32, failure: Failure) -> usize {
+        let mut tries = 0;
+        for _ in 0..rounds {
+            for block in self.wait() {
+                self.end(block, Outcome::Failed(failure));
+                tries += 1;
+            }
+        }
+        tries
+    }
+
+    fn progress(&self) -> Progress {
+        self.repair.progress(&self.h.ctx)
+    }
+
+    fn is_done(&mut self) -> bool {
+        self.pass(0);
+        assert_eq!(self.is_marked, self.progress().missing == 0);
+        self.is_marked
+    }
 }
 
 #[test]
 fn the_newest_go_first_and_a_chunk_that_was_on_its_way_is_left_alone() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    (1..=9).for_each(|number| repair.expect(&h.ctx, block(number)));
-    repair.on_tick(&mut h.ctx);
-    assert!(begun(&mut h).is_empty());
-    h.hold(block(8));
-    assert_eq!(wait(&mut h, &mut repair), [9, 7, 6, 5, 4, 3].map(block));
+    let mut rig = Rig::wiped(records(1..=9, true));
+    assert_eq!((rig.pass(0), rig.progress().missing), (vec![], 9));
+    rig.h.hold(block(8));
+    assert_eq!(rig.progress().missing, 8);
+    assert_eq!(rig.wait(), [9, 7, 6, 5, 4, 3].map(block));
 }
 
 /// How many seconds after a block's inclusion a validator that lacks its chunk begins to restore it.
@@ -66,7 +156,7 @@ fn restored_after_s(me: ValidatorIndex, is_overloaded: bool) -> Option<u64> {
         }
         duties.on_tick();
         let is_recall =
-            |it: &_| matches!(it, crate::context::Effect::Job(Job::Repair(RepairJob::Recall(_))));
+            |it: &_| matches!(it, crate::context::Effect::Job(Job::Repair(RepairJob::Recall(..))));
         duties.ctx.effects.iter().any(is_recall)
     })
 }
@@ -80,264 +170,190 @@ fn a_block_that_was_saved_without_this_validator_waits_during_an_overload_but_no
 }
 
 #[test]
-fn what_peers_list_after_a_start_waits_during_an_overload_unless_data_was_lost() {
+fn what_the_records_name_at_a_start_waits_during_an_overload_unless_data_was_lost() {
     let restored_after_s = |is_intact: bool| {
-        let (mut h, mut repair) = wiped([&[block(1)], &[], &[]]);
-        h.facts().disk.is_intact = Box::new(move || is_intact);
+        let mut rig = Rig::new(is_intact, vec![records(1..=9, true)]);
+        rig.tick(VOTE_TICKS + 2);
         (5..=90).step_by(5).find(|_| {
-            let now = h.ctx.now;
-            h.ctx.overload.on_sign(now);
-            !wait(&mut h, &mut repair).is_empty()
+            let now = rig.h.ctx.now;
+            rig.h.ctx.overload.on_sign(now);
+            assert_eq!(rig.progress().missing, 9, "they count for as long as they wait");
+            !rig.wait().is_empty()
         })
     };
     assert_eq!([true, false].map(restored_after_s), [Some(60), Some(5)]);
 }
 
 #[test]
-fn listed_blocks_count_as_missing_for_as_long_as_they_wait() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    repair.on_synced(&h.ctx);
-    repair.on_tick(&mut h.ctx);
-    repair.on_inventory(&mut h.ctx, 1, None, (1..=9).map(block).collect(), None);
-    (2..4).for_each(|peer| repair.on_inventory(&mut h.ctx, peer, None, Vec::new(), None));
-    for _ in 0..11 {
-        let now = h.ctx.now;
-        h.ctx.overload.on_sign(now);
-        assert_eq!(wait(&mut h, &mut repair), []);
-        assert!(repair.progress(&h.ctx).missing >= 9);
-    }
-}
-
-#[test]
 fn large_bundles_use_up_the_budget() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    (1..=7).for_each(|number| repair.expect(&h.ctx, block(number)));
-    wait(&mut h, &mut repair);
-    let bytes = BURST_MS * h.ctx.policy.repair_bytes_per_ms as u64;
-    repair.on_outcome(&mut h.ctx, block(7), Outcome::Restored(bytes));
-    assert!(begun(&mut h).is_empty());
-    assert_eq!(wait(&mut h, &mut repair), [block(1)]);
+    let mut rig = Rig::wiped(records(1..=7, true));
+    rig.wait();
+    rig.end(block(7), Outcome::Restored(BURST_MS * rig.h.ctx.policy.repair_bytes_per_ms as u64));
+    assert_eq!((rig.begun(), rig.wait()), (vec![], vec![block(1)]));
 }
 
 #[test]
-fn after_a_lost_disk_it_is_done_only_when_every_listed_block_is_back() {
-    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
-    assert_eq!(wait(&mut h, &mut repair), [block(1)]);
-    assert!(!is_done(&mut h, &mut repair));
-    h.hold(block(1));
-    repair.on_outcome(&mut h.ctx, block(1), Outcome::Restored(1000));
-    assert!(is_done(&mut h, &mut repair));
-}
-
-#[test]
-fn silence_never_makes_it_give_a_block_up_and_it_pauses_between_tries() {
-    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
-    for _ in 0..3 * TRIES {
-        assert_eq!(wait(&mut h, &mut repair), [block(1)]);
-        repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Silence));
-        assert!(begun(&mut h).is_empty());
+fn after_a_lost_disk_it_is_done_only_when_every_recorded_block_is_back() {
+    for is_ruled in [true, false] {
+        let mut rig = Rig::wiped(records(1..=1, is_ruled));
+        assert_eq!(rig.wait(), [block(1)]);
+        assert!(!rig.is_done());
+        let Progress { missing, in_doubt, .. } = rig.progress();
+        assert!(missing > in_doubt, "it has not done all that it can");
+        rig.end(block(1), Outcome::Restored(1000));
+        assert!(rig.is_done());
     }
-    assert!(!is_done(&mut h, &mut repair));
 }
 
+/// The old disk may have been a tick ahead of this state, and signed for the tick after that.
 #[test]
-fn a_block_that_too_few_hold_is_put_aside_but_stays_in_doubt() {
-    let (mut h, mut repair) = wiped([&[block(1)]; 3]);
-    for _ in 0..TRIES {
-        assert_eq!(wait(&mut h, &mut repair), [block(1)]);
-        repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::Scarce));
+fn no_start_is_done_while_a_vote_of_an_earlier_run_can_count() {
+    for is_intact in [true, false] {
+        let mut rig = Rig::new(is_intact, vec![]);
+        let height = rig.h.ctx.state.height() + 1;
+        rig.h.facts().ask_height = Box::new(move || Box::new(move || Some(height)));
+        rig.tick(1);
+        rig.pass(1_000_000_000);
+        while !rig.h.ctx.state.has_lapsed(2) {
+            assert!(rig.progress().missing > 0 && !rig.is_marked);
+            rig.tick(1);
+        }
+        assert_eq!((rig.progress().missing, rig.is_marked), (0, !is_intact));
     }
-    assert!(wait(&mut h, &mut repair).is_empty());
-    assert!(!is_done(&mut h, &mut repair));
-    let Progress { missing, in_doubt, .. } = repair.progress(&h.ctx);
-    assert!(in_doubt > 0 && missing == in_doubt);
 }
 
 #[test]
-fn a_peer_that_invents_a_block_loses_the_rest_of_its_list_and_others_lose_nothing() {
-    let invented: Vec<_> = (1..=100).map(block).collect();
-    let (mut h, mut repair) = wiped([&invented, &[block(100)], &[]]);
-    let mut tried = Vec::new();
-    for _ in 0..200 {
-        for block in wait(&mut h, &mut repair) {
-            tried.push(block);
-            repair.on_outcome(&mut h.ctx, block, Outcome::Invented);
+fn it_is_not_done_and_frees_nothing_until_every_page_is_read_or_below_the_floor() {
+    for is_answered in [true, false] {
+        let mut rig = Rig::new(false, vec![]);
+        rig.hole = Some(PageLink { number: 7, hash: Digest::of("any", &()), tick: 0 });
+        rig.tick(VOTE_TICKS + 2);
+        let mut asked = Vec::new();
+        for _ in 0..3 {
+            rig.h.sent();
+            rig.h.pass(rig.h.ctx.policy.resend_ms);
+            rig.repair.on_tick(&mut rig.h.ctx);
+            assert!(rig.h.jobs().is_empty() && rig.progress().missing > 0);
+            let [(to, Message::AskPages { number: 7 })] = &rig.h.sent()[..] else { panic!() };
+            assert!(!asked.contains(&to[0]), "a silent peer is asked again before the others");
+            asked.push(to[0]);
+        }
+        let page = vec![Page { number: 7, ..Page::default() }];
+        rig.repair.ledger.on_pages(&mut rig.h.ctx, asked[0], page.clone());
+        assert!(rig.h.jobs().is_empty(), "pages that were not asked for are read");
+        if is_answered {
+            rig.repair.ledger.on_pages(&mut rig.h.ctx, asked[2], page);
+            rig.begun();
+        } else {
+            (0..2).for_each(|_| rig.h.net.age(25 * 3_600_000));
+            rig.h.follow();
+        }
+        assert!(rig.is_done());
+    }
+}
+
+#[test]
+fn silence_never_makes_it_give_a_block_up_and_tries_come_ever_more_seldom() {
+    let mut rig = Rig::wiped(records(1..=1, false));
+    let tries_s = (1..20).filter(|_| {
+        rig.pass(1000)
+            .pop()
+            .map(|block| rig.end(block, Outcome::Failed(Failure::Silence)))
+            .is_some()
+    });
+    assert_eq!(Vec::from_iter(tries_s), [5, 6, 8, 12, 17]);
+    assert_eq!(rig.fail_for(3 * TRIES, Failure::Silence), 3 * TRIES as usize);
+    assert!(!rig.is_done());
+}
+
+#[test]
+fn a_held_block_that_too_few_hold_stays_in_doubt_and_is_tried_ever_more_rarely() {
+    let mut rig = Rig::wiped(records(1..=1, false));
+    assert_eq!(rig.fail_for(TRIES, Failure::Scarce), TRIES as usize);
+    assert!((5..12).contains(&rig.fail_for(720, Failure::Scarce)), "tries in an hour");
+    assert!(!rig.is_done());
+    assert!(matches!(rig.progress(), Progress { missing: 1, in_doubt: 1, unsure: 1, .. }));
+    let back = (0..1000).find_map(|_| rig.wait().pop()).unwrap();
+    rig.end(back, Outcome::Restored(1000));
+    assert!(rig.is_done() && rig.progress().unsure == 0);
+}
+
+/// Bug 90. The disk may be an old copy that no peer has noticed, so the block is still shown.
+#[test]
+fn after_a_restart_such_a_block_is_unsure_and_one_with_a_ruling_is_missing() {
+    for (is_ruled, counts) in [(false, (0, 1)), (true, (1, 0))] {
+        let mut rig = Rig::new(true, vec![records(1..=1, is_ruled)]);
+        rig.tick(VOTE_TICKS + 2);
+        assert_eq!(rig.progress().missing, 1, "it has not been tried");
+        rig.fail_for(TRIES, Failure::Silence);
+        for _ in 0..3 * TRIES {
+            rig.fail_for(1, Failure::Scarce);
+            assert_eq!((rig.progress().missing, rig.progress().unsure), counts);
         }
     }
-    assert!(tried.contains(&block(100)) && !tried.contains(&block(50)));
 }
 
 #[test]
-fn an_inventory_that_was_not_asked_for_is_ignored() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    repair.on_inventory(&mut h.ctx, 1, None, vec![block(1)], None);
-    assert!(wait(&mut h, &mut repair).is_empty());
+fn denials_end_only_a_held_record_and_only_once_no_vote_for_it_can_count() {
+    for is_ruled in [true, false] {
+        let mut rig = Rig::new(false, vec![records(1..=1, is_ruled)]);
+        rig.tick(0);
+        assert_eq!(rig.wait(), [block(1)]);
+        rig.tick(VOTE_TICKS + 2);
+        rig.end(block(1), Outcome::Failed(Failure::NotOwed));
+        assert!(!rig.is_done(), "those denials are from before the votes lapsed");
+        rig.fail_for(3 * TRIES, Failure::NotOwed);
+        assert_eq!(rig.is_done(), !is_ruled);
+    }
+}
+
+#[test]
+fn a_block_that_was_given_up_is_restored_if_it_is_saved_again_unless_it_is_badly_encoded() {
+    for (failure, is_tried) in [(Failure::NotOwed, true), (Failure::BadEncoding, false)] {
+        let mut rig = Rig::wiped(records(1..=1, false));
+        assert_eq!(rig.fail_for(3, failure), 1);
+        assert!(rig.is_done());
+        rig.pages[0][0].tick = 1;
+        rig.repair.ledger.lacking.insert(0, Lack { held: 1, ..Lack::default() });
+        assert_eq!(rig.fail_for(2, failure) > 0, is_tried);
+    }
 }
 
 #[test]
 fn blocks_that_were_never_saved_widen_repair_and_silence_narrows_it_again() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    (1..=100).for_each(|number| repair.expect(&h.ctx, block(number)));
-    let mut under_way = wait(&mut h, &mut repair);
+    let mut rig = Rig::wiped(records(1..=100, false));
+    let mut under_way = rig.wait();
     for (failure, then_at_once) in [(Failure::NotOwed, 12), (Failure::Silence, 6)] {
-        for block in under_way {
-            repair.on_outcome(&mut h.ctx, block, Outcome::Failed(failure));
-        }
-        under_way = begun(&mut h);
+        under_way.into_iter().for_each(|block| rig.end(block, Outcome::Failed(failure)));
+        under_way = rig.begun();
         assert_eq!(under_way.len(), then_at_once);
     }
 }
 
 #[test]
-fn a_list_whose_blocks_too_few_hold_gives_way_to_the_others() {
-    let never_saved: Vec<_> = (1..=100).map(block).collect();
-    let (mut h, mut repair) = wiped([&never_saved, &[block(200)], &[]]);
-    let first = wait(&mut h, &mut repair);
-    assert!(!first.contains(&block(200)));
-    repair.on_outcome(&mut h.ctx, first[0], Outcome::Failed(Failure::Scarce));
-    assert_eq!(begun(&mut h)[0], block(200));
-}
-
-#[test]
-fn tries_at_a_block_come_ever_more_seldom() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    repair.expect(&h.ctx, block(1));
-    let tries_s = (1..20).filter(|_| {
-        h.pass(1000);
-        repair.on_tick(&mut h.ctx);
-        let tried = begun(&mut h).pop();
-        tried
-            .map(|block| repair.on_outcome(&mut h.ctx, block, Outcome::Failed(Failure::Silence)))
-            .is_some()
+fn more_blocks_that_too_few_hold_than_there_are_gaps_keep_no_older_block_waiting_for_good() {
+    let flood = (1..50).map(|page| records(page * 128..=page * 128 + 127, false));
+    let mut rig = Rig::new(false, [records(1..=1, true)].into_iter().chain(flood).collect());
+    rig.tick(VOTE_TICKS + 2);
+    let is_tried = (0..10_000).any(|_| {
+        let begun = rig.pass(500);
+        begun.iter().for_each(|&block| rig.end(block, Outcome::Failed(Failure::Scarce)));
+        begun.contains(&block(1))
     });
-    assert_eq!(Vec::from_iter(tries_s), [5, 6, 8, 12, 17]);
+    assert!(is_tried && rig.repair.gaps.len() <= MOST_GAPS);
 }
 
-#[test]
-fn a_block_that_was_put_aside_is_not_tried_again_for_each_list_that_names_it() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    repair.on_synced(&h.ctx);
-    repair.on_tick(&mut h.ctx);
-    repair.on_inventory(&mut h.ctx, 1, None, vec![block(1)], None);
-    repair.on_outcome(&mut h.ctx, block(1), Outcome::Failed(Failure::NotOwed));
-    repair.on_inventory(&mut h.ctx, 2, None, vec![block(1), block(2)], None);
-    assert_eq!(wait(&mut h, &mut repair), [block(2)]);
-}
+const PAGES: u64 = 6750;
 
-#[test]
-fn the_peers_that_listed_a_block_are_asked_about_it_first_and_in_turn() {
-    let (mut h, mut recovery) = (Harness::new(61), crate::repair::Recovery::new(0));
-    let mut reads = crate::reads::Reads::new(0);
-    recovery.repair.on_synced(&h.ctx);
-    recovery.repair.on_tick(&mut h.ctx);
-    let listers = Vec::from_iter(h.sent().into_iter().flat_map(|(to, _)| to).take(3));
-    for &lister in &listers {
-        recovery.repair.on_inventory(&mut h.ctx, lister, None, vec![block(1)], None);
-    }
-    for lister in listers {
-        recovery.on_recalled(&mut h.ctx, &mut reads, block(1), None);
-        assert!(h.sent()[0].0.contains(&lister));
-    }
-}
-
-/// At 50 blocks a second, an honest inventory has 4.5 million blocks, which is over 8,192 pages.
-#[test]
-fn an_inventory_that_was_not_read_to_its_end_proves_nothing() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    repair.on_synced(&h.ctx);
-    // Repair was interrupted. It has all the newer blocks, and lacks one on the last page.
-    for _ in 0..9000 {
-        repair.on_tick(&mut h.ctx);
-        for (to, message) in h.sent() {
-            let crate::wire::Message::AskInventory { before } = message else { continue };
-            let next = before.unwrap_or(8800).checked_sub(1);
-            let blocks = if next.is_none() { vec![block(1)] } else { Vec::new() };
-            repair.on_inventory(&mut h.ctx, to[0], before, blocks, next);
-        }
-    }
-    assert!(!is_done(&mut h, &mut repair));
-}
-
-#[test]
-fn the_reading_of_a_very_long_inventory_goes_on_to_its_end() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    repair.on_synced(&h.ctx);
-    let mut restored = Vec::new();
-    for _ in 0..9000 {
-        h.pass(100);
-        repair.on_tick(&mut h.ctx);
-        for (to, message) in h.sent() {
-            let crate::wire::Message::AskInventory { before } = message else { continue };
-            let next = before.unwrap_or(8800).checked_sub(1);
-            let blocks = if next.is_none() { vec![block(1)] } else { Vec::new() };
-            repair.on_inventory(&mut h.ctx, to[0], before, blocks, next);
-        }
-        for block in begun(&mut h) {
-            h.hold(block);
-            repair.on_outcome(&mut h.ctx, block, Outcome::Restored(1000));
-            restored.push(block);
-        }
-    }
-    assert!(restored == [block(1)] && repair.inventories.unsettled(&h.ctx) == 0);
-}
-
-/// The operator is told that when the two figures agree, repair "has restored all that it can".
-#[test]
-fn blocks_that_are_still_being_restored_count_as_missing() {
-    let (mut h, mut repair) = (Harness::new(61), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    repair.on_synced(&h.ctx);
-    // Twenty liars give empty inventories. The honest ones come only after a minute.
-    for second in 0..200 {
-        h.pass(1000);
-        repair.on_tick(&mut h.ctx);
-        for (to, message) in h.sent() {
-            let crate::wire::Message::AskInventory { before } = message else { continue };
-            if to[0] > 40 {
-                repair.on_inventory(&mut h.ctx, to[0], before, Vec::new(), None);
-            } else if second >= 60 {
-                repair.on_inventory(
-                    &mut h.ctx,
-                    to[0],
-                    before,
-                    (1..=200).map(block).collect(),
-                    None,
-                );
-            }
-        }
-    }
-    assert!(!begun(&mut h).is_empty(), "it has begun on the 200 blocks, and has none yet");
-    let progress = repair.progress(&h.ctx);
-    assert!(progress.missing > progress.in_doubt, "{progress:?}");
-}
-
-const BLOCKS: u64 = 864_000;
-
-/// Full load is ten blocks of 5 MiB a second. Every rebuild here succeeds at once, and one peer lies.
+/// Full load is ten blocks of 5 MiB a second. Every rebuild here succeeds at once, and nobody helps.
 fn after_ten_minutes_of_full_load() -> Progress {
-    let id = |number: u64| BlockId(lattice_protocol::Digest::of("block", &number).0);
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    repair.on_synced(&h.ctx);
+    let day = (0..PAGES).map(|page| records(page * 128..=page * 128 + 127, true));
+    let mut rig = Rig::new(false, day.collect());
+    rig.tick(VOTE_TICKS + 2);
     for _ in 0..6000 {
-        h.pass(100);
-        repair.on_tick(&mut h.ctx);
-        for (to, message) in h.sent() {
-            let crate::wire::Message::AskInventory { before } = message else { continue };
-            let end = before.unwrap_or(BLOCKS);
-            let start = end.saturating_sub(INVENTORY_PAGE as u64);
-            let blocks = (start..end).rev().map(id).collect();
-            repair.on_inventory_length(to[0], if to[0] == 1 { u64::MAX } else { BLOCKS });
-            repair.on_inventory(&mut h.ctx, to[0], before, blocks, Some(start));
-        }
-        for block in begun(&mut h) {
-            h.hold(block);
-            repair.on_outcome(&mut h.ctx, block, Outcome::Restored(5 << 20));
-        }
+        rig.pass(100).into_iter().for_each(|block| rig.end(block, Outcome::Restored(5 << 20)));
     }
-    repair.progress(&h.ctx)
+    rig.progress()
 }
 
 #[test]
@@ -350,28 +366,5 @@ fn repair_keeps_up_with_the_full_load() {
 #[test]
 fn at_full_load_the_status_shows_how_much_is_missing() {
     let progress = after_ten_minutes_of_full_load();
-    assert!(
-        progress.missing.abs_diff(BLOCKS - progress.restored) < 10,
-        "after ten minutes: {progress:?}"
-    );
-}
-
-#[test]
-fn with_nobody_to_ask_a_disk_is_whole_once_all_that_it_lost_would_have_expired() {
-    let (mut h, mut repair) = (Harness::new(4), Repair::default());
-    h.facts().disk.is_intact = Box::new(|| false);
-    let life_ms = life_ms(h.ctx.validator_set.params());
-    let mut is_whole_after = |h: &mut Harness, ms| {
-        h.pass(ms);
-        repair.on_tick(&mut h.ctx);
-        h.jobs().iter().any(|job| matches!(job, Job::Repair(RepairJob::MarkIntact)))
-    };
-    assert!(!is_whole_after(&mut h, 0));
-    assert!(!is_whole_after(&mut h, 2 * life_ms), "its old votes can still be used");
-    while h.net.state.period() < h.ctx.state.period() + CERTIFICATE_PERIODS {
-        h.net.step(&[]);
-    }
-    h.follow();
-    assert!(!is_whole_after(&mut h, life_ms));
-    assert!(is_whole_after(&mut h, 1));
+    assert_eq!(progress.missing, PAGES * 128 - progress.restored);
 }

@@ -14,8 +14,8 @@ mod tests;
 use crate::{
     BlockRecord,
     context::Context,
-    disk::read_places::ReadPlaces,
-    repair::{jobs::RepairJob, retention},
+    disk::{archive::is_below_the_floor, read_places::ReadPlaces},
+    repair::jobs::RepairJob,
     wire::Message,
 };
 use lattice_erasure::Chunk;
@@ -70,10 +70,8 @@ impl Asking {
         chunk: Chunk,
     ) {
         // Liars may have kept every block since genesis. The job verifies the proof that this goes by.
-        let known = record.clone().known(None);
         let is_owed = record.is_final()
-            && record.proof.as_ref().is_some_and(|proof| !ctx.disk.proofs.has_outlived(proof))
-            && retention(ctx, &known).is_certainly_owed();
+            && record.proof.as_ref().is_some_and(|proof| !is_below_the_floor(proof, &ctx.state));
         if is_owed
             && self.wants(ctx, from, &record.header.body.id())
             && self.taking.begin(ctx, from, MOST_TAKING)

@@ -4,7 +4,6 @@ use super::*;
 use commonware_runtime::Storage;
 use lattice_protocol::encode;
 use lattice_sim::{Setup, simulate};
-use lattice_validator::wire::Purpose;
 
 const VICTIM: u16 = 3;
 
@@ -23,20 +22,6 @@ fn is_restored_when_found_by(finder: Finder) {
         world.machine(VICTIM).kill();
         world.machine(VICTIM).start();
         world.expect_health(60_000).await;
-        // As at full load a minute later, it is not on the first page, where spot checks look.
-        let send = forge(world, |from, _, message| match (from, message) {
-            (VICTIM, Message::AskInventory { before: None }) => {
-                let next = Some(u64::MAX);
-                Forgery::Reply(Message::Inventory {
-                    before: None,
-                    blocks: Vec::new(),
-                    next,
-                    length: 0,
-                    savings: Vec::new(),
-                })
-            }
-            _ => Forgery::None,
-        });
         while world.holds(VICTIM, &truth) && world.checker().is_content() {
             world.machine(VICTIM).disk.flip_bit_in("chunks");
         }
@@ -51,8 +36,7 @@ fn is_restored_when_found_by(finder: Finder) {
         }
         // Whoever found it, a peer's fetch comes after that.
         ask(Message::Want { block, purpose: Purpose::Client(0), whole: false });
-        forge_for(world, &send, 300_000, |world| world.holds(VICTIM, &truth)).await;
-        world.require(world.holds(VICTIM, &truth), "the chunk is back within five minutes");
+        world.expect("the chunk is back", 300_000, |world| world.holds(VICTIM, &truth)).await;
     })
     .unwrap();
 }
@@ -102,7 +86,7 @@ fn a_bad_sector_does_not_stop_a_start() {
     an_unreadable_chunk_is_restored(true);
 }
 
-/// As in `a_sample_of_inventories_is_enough_after_a_restart_but_not_after_a_lost_disk`, but only the
+/// As in `denials_that_may_include_no_holder_end_no_repair`, but only the
 /// folder `chunks` is lost, as when an operator makes room on a full disk.
 #[test]
 fn done_needs_its_proof_after_the_folder_of_chunks_was_lost() {
@@ -113,17 +97,7 @@ fn done_needs_its_proof_after_the_folder_of_chunks_was_lost() {
         world.expect("the victim has its chunk", 10_000, |world| world.holds(VICTIM, &truth)).await;
         world.run_for(3000).await;
         world.require(is_saved(world, &truth), "it is saved");
-        let send = forge(world, |from, to, message| match (from, to, message) {
-            (VICTIM, 14.., Message::AskInventory { .. }) => Forgery::Loss,
-            (VICTIM, _, Message::AskInventory { before }) => Forgery::Reply(Message::Inventory {
-                before,
-                blocks: Vec::new(),
-                next: None,
-                length: 0,
-                savings: Vec::new(),
-            }),
-            _ => Forgery::None,
-        });
+        let send = deny_or_ignore(world, VICTIM);
         world.machine(VICTIM).crash();
         world.machine(VICTIM).disk.remove("chunks", None).await.unwrap();
         world.machine(VICTIM).start();

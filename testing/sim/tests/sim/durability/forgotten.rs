@@ -44,9 +44,8 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
         save(world, &truth, &[2, 3, 4]).await;
         world.machine(6).start();
         world.net().surrender(|packet| match message_of(packet) {
-            Some(Message::Inventory { .. } | Message::ChunkDelivery(_)) if packet.to == 6 => {
-                Fate::Lose
-            }
+            Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
+            Some(message) if packet.from == 6 && is_for_repair(&message) => Fate::Lose,
             _ => Fate::Deliver,
         });
         world.run_for(60_000).await;
@@ -79,9 +78,8 @@ fn a_saved_block_is_served_although_its_stage_is_not_known() {
         save(world, &truth, &[2, 3, 4]).await;
         world.net().surrender(|packet| match message_of(packet) {
             Some(Message::Expired(_)) => Fate::Lose,
-            Some(Message::Inventory { .. } | Message::ChunkDelivery(_)) if packet.to == 6 => {
-                Fate::Lose
-            }
+            Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
+            Some(message) if packet.from == 6 && is_for_repair(&message) => Fate::Lose,
             _ => Fate::Deliver,
         });
         for validator in (0..7).rev() {
@@ -115,13 +113,16 @@ fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
         });
         world.machine(6).start();
         world.run_for(30_000).await;
+        // Its chunk has gone with the others, and a liar brings it back.
+        spread(world, &truth, 0, 6);
+        world.run_for(1000).await;
         assert!(world.holds(6, &truth) && !is_done(world, 6));
         assert_eq!(stage(world, 5, &truth).await, Err(Missing::NoRecord));
     })
     .unwrap();
 }
 
-/// Chunks go only as periods pass, so after a stall they outlive the ruling on the same disk.
+/// A stall does not age the votes from before it, so after a stall they outlive the ruling on the same disk.
 #[test]
 fn a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage() {
     simulate(&setup(84, 7, 10_000), async |world| {

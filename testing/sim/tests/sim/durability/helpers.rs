@@ -3,6 +3,7 @@
 use super::*;
 use lattice_adversary::Behaviour;
 use lattice_sim::{Conduct, Hardware, Load, Setup, simulate};
+use lattice_validator::wire::Query;
 use std::collections::BTreeMap;
 
 const VICTIM: ValidatorIndex = 0;
@@ -55,7 +56,7 @@ async fn repair(world: &mut World, load_ms: u64, greedy: Vec<ValidatorIndex>) ->
                 seen.rebuilt += 1;
                 *seen.helpers.entry(from).or_default() += 1;
             }
-            (VICTIM, _, Some(Message::Lookup { is_for_repair: false, .. })) => seen.lookups += 1,
+            (VICTIM, _, Some(Message::Lookup { query: Query::Final(..), .. })) => seen.lookups += 1,
             _ => {}
         }
         vec![(Default::default(), sent)]
@@ -180,7 +181,7 @@ fn proofs_come_in_batches_and_no_forgery_rides_on_a_verified_certificate() {
         world.net().rewrite(Box::new(move |_, mut sent| {
             let (lookups, forged) = &mut *counted.lock();
             match message_of(&sent) {
-                Some(Message::Lookup { is_for_repair: false, .. }) => *lookups += 1,
+                Some(Message::Lookup { query: Query::Final(..), .. }) => *lookups += 1,
                 Some(Message::Proofs(mut records)) if *forged == 0 => {
                     let first = records[0].proof.clone().unwrap().finality_certificate;
                     records.retain(|it| it.proof.as_ref().unwrap().finality_certificate == first);

@@ -3,12 +3,11 @@
 
 use super::*;
 use lattice_erasure::Code;
-use lattice_protocol::{Digest, Header, KeySigned, MAX_BUNDLE_BYTES, Seed, SigningKey};
-use lattice_sim::{Setup, simulate};
-use lattice_validator::{
-    BlockRecord,
-    wire::{Found, Query},
+use lattice_protocol::{
+    Attestation, Digest, Header, KeySigned, MAX_BUNDLE_BYTES, Seed, SigningKey,
 };
+use lattice_sim::{Setup, simulate};
+use lattice_validator::{BlockRecord, wire::Query};
 use rand::SeedableRng;
 use std::collections::BTreeMap;
 
@@ -20,9 +19,9 @@ enum Signer {
     Producer,
 }
 
-/// Liars 0 and 1 of six list blocks that no backer saw, if there is a `signer`, and serve their own
-/// chunks of them. The only chain may make 2,000 bytes every 2 s. Returns by how many bytes the
-/// victim's disk grew in the 15 s after it asked a liar for its inventory.
+/// Liars 0 and 1 of six say that they hold blocks which no backer saw, if there is a `signer`. They
+/// serve their own chunks of them, and give validator 2 its own. The only chain may make 2,000 bytes every 2 s. Returns by how many bytes the
+/// victim's disk grew in the 45 s after that began.
 fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
     let mut grown = 0;
     let setup = Setup { liars: vec![(0, vec![]), (1, vec![])], ..Setup::new(50, 6) };
@@ -43,20 +42,29 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
             }
         };
         let headers: BTreeMap<_, _> = (1000..1100).map(invent).collect();
-        let asked = Arc::new(Mutex::new(false));
-        let was_asked = asked.clone();
-        let send = forge(world, move |from, to, message| match (from, to, message) {
-            (VICTIM, 0 | 1, Message::AskInventory { before }) => {
-                *was_asked.lock() = true;
-                let blocks = headers.keys().copied().filter(|_| signer.is_some()).collect();
-                Forgery::Reply(Message::Inventory {
-                    before,
-                    blocks,
-                    next: None,
-                    length: 0,
-                    savings: Vec::new(),
-                })
+        let mut packets = Vec::new();
+        let tick = world.handle(2).unwrap().state().tick();
+        let mut send_to = |from, to, message: Message| {
+            packets.push(Packet { from, to, lane: message.lane(), bytes: encode(&message).into() })
+        };
+        for (nth, (&block, header)) in headers.iter().filter(|_| signer.is_some()).enumerate() {
+            for (liar, later) in
+                [0, 1].into_iter().flat_map(|liar| (0..4).map(move |it| (liar, it)))
+            {
+                let held =
+                    Attestation::Held { tick: tick + later, chain: model.chain.clone(), block };
+                let vote = held.vote(&validator_set, &world.machines[usize::from(liar)].keys);
+                (0..6).for_each(|to| send_to(liar, to, Message::Attest(vec![vote.clone()])));
             }
+            // Each chunk must fit a message.
+            if nth < 3 && bundle_bytes <= MAX_BUNDLE_BYTES {
+                let chunk = encoding.chunk(thresholds.chunk_of(&block, 2));
+                let delivery =
+                    ChunkDelivery { header: header.clone(), tick, backers: vec![], chunk };
+                send_to(0, 2, Message::ChunkDelivery(Box::new(delivery)));
+            }
+        }
+        let send = forge(world, move |from, to, message| match (from, to, message) {
             (VICTIM, 0 | 1, Message::Lookup { nonce, query: Query::Block(block), .. }) => {
                 let record = headers
                     .get(&block)
@@ -68,16 +76,11 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
                 let chunk = encoding.chunk(thresholds.chunk_of(&block, to));
                 Forgery::Reply(Message::Chunk { block, chunk })
             }
-            // Otherwise the other honest validators would copy them from the victim, and this test
-            // would need their memory too.
-            (_, VICTIM, Message::AskInventory { .. }) => Forgery::Loss,
             _ => Forgery::None,
         });
-        // Nothing happens to the victim. Its ordinary spot checks come to a liar sooner or later.
-        forge_for(world, &send, 900_000, |_| *asked.lock()).await;
-        world.require(*asked.lock(), "a spot check asks a liar");
         let before = world.machine(VICTIM).disk.used_bytes();
-        forge_for(world, &send, 15_000, |_| false).await;
+        packets.into_iter().for_each(|packet| _ = world.net().inject(packet));
+        forge_for(world, &send, 45_000, |_| false).await;
         grown = world.machine(VICTIM).disk.used_bytes().saturating_sub(before);
     })
     .unwrap();
@@ -86,7 +89,7 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
 
 #[test]
 #[ignore = "slow"]
-fn control_a_disk_hardly_grows_while_liars_list_nothing() {
+fn control_a_disk_hardly_grows_while_liars_invent_nothing() {
     assert!(growth(1_000_000, None) < 500_000);
 }
 

@@ -7,6 +7,7 @@ mod evidence;
 mod forgotten;
 mod full_disks;
 mod half_spread;
+mod held;
 mod helpers;
 mod idle_tips;
 mod inventions;
@@ -24,9 +25,12 @@ mod votes;
 
 use futures::FutureExt;
 use lattice_net::Lane;
-use lattice_protocol::{ValidatorIndex, decode, encode};
+use lattice_protocol::{Attestation, AttestationVote, ValidatorIndex, decode, encode};
 use lattice_sim::{Fate, Machine, Packet, Truth, World};
-use lattice_validator::{Missing, wire::Message};
+use lattice_validator::{
+    Missing,
+    wire::{ChunkDelivery, Found, Message, Purpose},
+};
 use parking_lot::Mutex;
 use std::{pin::pin, sync::Arc};
 
@@ -138,4 +142,36 @@ async fn forge_for(
     let end_ms = world.now_ms() + ms;
     let over = |world: &World| (send(world), done(world) || world.now_ms() >= end_ms).1;
     world.expect("time passes", 2 * ms, over).await;
+}
+
+/// A lying backer gives `to` its chunk.
+pub fn spread(world: &World, truth: &Truth, from: ValidatorIndex, to: ValidatorIndex) {
+    let chunk = truth.chunks.chunk(world.validator_set().thresholds().chunk_of(&truth.id(), to));
+    let (header, tick) = (truth.header.clone(), world.handle(to).unwrap().state().tick());
+    let delivery = ChunkDelivery { header, tick, backers: Vec::new(), chunk };
+    let bytes = encode(&Message::ChunkDelivery(Box::new(delivery))).into();
+    world.net().inject(Packet { from, to, lane: Lane::Bulk, bytes });
+}
+
+pub fn is_for_a_record(vote: &AttestationVote) -> bool {
+    matches!(vote.attestation, Attestation::Held { .. })
+}
+
+fn is_for_repair(message: &Message) -> bool {
+    matches!(message, Message::Want { purpose: Purpose::Repair(_), .. })
+}
+
+/// The validators up to 13 tell `victim` that they lack every block, and the others tell it nothing.
+pub fn deny_or_ignore(world: &World, victim: ValidatorIndex) -> impl Fn(&World) + use<> {
+    forge(world, move |from, to, message| match (to, message) {
+        _ if from != victim || to == victim => Forgery::None,
+        (14.., Message::Want { .. } | Message::Lookup { .. }) => Forgery::Loss,
+        (_, Message::Want { block, purpose: Purpose::Repair(rebuild), .. }) => {
+            Forgery::Reply(Message::Released { block, rebuild })
+        }
+        (_, Message::Lookup { nonce, .. }) => {
+            Forgery::Reply(Message::Found(Found { nonce, record: None, released: true }))
+        }
+        _ => Forgery::None,
+    })
 }

@@ -4,10 +4,7 @@ use super::*;
 use lattice_adversary::Behaviour::{BackInvalid, BadEncoding};
 use lattice_protocol::RulingKind;
 use lattice_sim::{Flaw, Setup, simulate};
-use lattice_validator::{
-    BlockRecord, Stage,
-    wire::{Found, Query},
-};
+use lattice_validator::{BlockRecord, Stage, wire::Query};
 
 /// No period ends, so nothing but the passing hours has a validator prune and save its notes.
 fn setup(seed: u64) -> Setup {
@@ -205,7 +202,7 @@ fn the_read_that_finds_a_ruling_damaged_does_not_call_the_block_received() {
     .unwrap();
 }
 
-/// The same, but it stays down until the ruling has had its life. Its chunk does not age meanwhile.
+/// The same, but it stays down until the ruling has had its life. A liar then brings its chunk back.
 #[test]
 #[ignore = "slow"]
 fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received() {
@@ -224,6 +221,7 @@ fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received()
         for _ in 0..2 {
             world.machine(6).start();
             world.expect("repair is done", 120_000, |world| is_done(world, 6)).await;
+            spread(world, &truth, 0, 6);
             world.run_for(10_000).await;
             assert!(world.holds(6, &truth));
             for validator in [6, 5] {

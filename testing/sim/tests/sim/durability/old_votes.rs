@@ -60,7 +60,7 @@ fn nor_do_those_of_disks_that_lost_only_their_chunks() {
     });
 }
 
-/// The epoch changes while the backers have some votes and wait for more.
+/// A disk is replaced while the backers have some votes and wait for more.
 #[test]
 fn a_block_that_is_being_saved_when_a_disk_is_replaced_is_saved_without_another_hand_in() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(81, 7) }, async |world| {
@@ -74,8 +74,8 @@ fn a_block_that_is_being_saved_when_a_disk_is_replaced_is_saved_without_another_
         );
         world.run_for(500).await;
         wipe(world, 0);
-        let has_moved_on = |world: &World| world.handle(5).unwrap().state().epoch() == 1;
-        world.expect("a new epoch begins", 20_000, has_moved_on).await;
+        let has_moved_on = |world: &World| world.handle(5).unwrap().state().nonce_number(0) == 1;
+        world.expect("its fence ends", 20_000, has_moved_on).await;
         world.net().release();
         world.expect("it is saved", 15_000, |world| is_saved(world, &truth)).await;
     })
@@ -122,14 +122,32 @@ fn nor_do_those_of_old_disks_that_nobody_notices() {
 }
 
 #[test]
-fn the_founding_start_ends_no_epoch_and_a_restart_does() {
+fn the_founding_start_waits_for_no_vote_to_lapse_and_a_restart_does() {
     simulate(&Setup::new(82, 4), async |world| {
         world.run_heights(5).await;
-        let epoch = |world: &World| world.handle(1).unwrap().state().epoch();
-        world.require(epoch(world) == 0 && is_done(world, 0), "the founders have nothing to prove");
+        let state = |world: &World| world.handle(1).unwrap().state();
+        world.require(is_done(world, 0), "the founders have nothing to prove");
+        let voted = state(world).tick() + 1;
         world.machine(0).kill();
         world.machine(0).start();
-        world.expect("a new epoch begins", 20_000, |world| epoch(world) == 1).await;
+        world.expect("its repair is done", 60_000, |world| is_done(world, 0)).await;
+        world.require(state(world).has_lapsed(voted), "its old votes have lapsed");
+    })
+    .unwrap();
+}
+
+/// Its parent comes only after the block's first certificate has lapsed.
+#[test]
+fn a_block_that_waits_for_longer_than_its_votes_last_needs_no_other_hand_in() {
+    simulate(&Setup { period_heights: 10_000, ..Setup::new(83, 7) }, async |world| {
+        world.run_heights(2).await;
+        let producer = world.producers[0].clone();
+        let parent = producer.make(producer.tip(), None);
+        let truth = producer.make(parent.header.body.tip(), None);
+        save(world, &truth, &[0, 1]).await;
+        world.run_for(80_000).await;
+        world.include(0, &parent).await;
+        world.expect("it is final", 10_000, |world| world.checker().is_final(truth.id())).await;
     })
     .unwrap();
 }

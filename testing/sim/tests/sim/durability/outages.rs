@@ -73,9 +73,7 @@ fn a_new_disk_is_not_done_while_no_other_reads() {
         wipe(world, 0);
         for _ in 0..150 {
             world.run_for(1000).await;
-            let status = world.handle(0).unwrap().status();
-            let is_proven = status.synced && status.repair.in_doubt == 0;
-            assert!(!is_proven, "it has proven that nothing is missing");
+            assert!(!is_done(world, 0), "it has proven that nothing is missing");
         }
         (1..4).for_each(|at| world.machine(at).disk.fail_reads(0));
         world.expect("repair is done", 90_000, |world| is_done(world, 0)).await;

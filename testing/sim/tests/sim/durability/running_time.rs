@@ -32,8 +32,13 @@ fn a_young_block_stays(folders: &[&str], fault: impl AsyncFn(&mut Machine, &Imag
         }
         repair(world).await;
         let truth = world.finalize_one(0).await;
-        world.age(2 * HOUR_MS).await;
-        world.finalize_one(0).await;
+        // It gives verdicts before and after, whichever blocks it backs.
+        for age_ms in [0, 2 * HOUR_MS] {
+            world.age(age_ms).await;
+            for _ in 0..4 {
+                world.finalize_one(0).await;
+            }
+        }
         world.run_heights(5 * PERIOD).await;
         world.machine(3).kill();
         fault(world.machine(3), &before).await;
@@ -49,10 +54,13 @@ fn a_young_block_stays(folders: &[&str], fault: impl AsyncFn(&mut Machine, &Imag
 #[test]
 fn bounds_that_outlast_their_stores_age_nothing() {
     a_young_block_stays(&["chunks", "archive", "verdicts"], async |machine, _| {
-        let mut names = machine.disk.scan("chunks").await.unwrap();
-        names.sort();
-        assert!(names.len() > 1, "a segment before the hole is to stay");
-        machine.disk.remove("chunks", names.last().map(Vec::as_slice)).await.unwrap();
+        for folder in ["chunks", "verdicts"] {
+            let mut names = machine.disk.scan(folder).await.unwrap();
+            names.sort();
+            // The verdicts are the ones whose deadlines go by the running time.
+            assert!(names.len() > 1 || folder == "chunks", "a segment before the hole is to stay");
+            machine.disk.remove(folder, names.last().map(Vec::as_slice)).await.unwrap();
+        }
     });
 }
 
@@ -132,10 +140,10 @@ async fn an_old_archive_leaves_one_life(world: &mut World, before: &Image) {
     let machine = world.machine(3);
     machine.kill();
     machine.disk.restore(&machine.disk.copy().with_part_of(before, "archive"));
-    // Nobody can tell it of the saving, or restore its chunk.
-    let send = forge(world, |_, to, message| match message {
-        Message::Inventory { .. } if to == 3 => Forgery::Loss,
-        _ => Forgery::None,
+    // Nobody can restore its chunk.
+    let send = forge(world, |from, _, message| match from == 3 && is_for_repair(&message) {
+        true => Forgery::Loss,
+        false => Forgery::None,
     });
     world.machine(3).start();
     forge_for(world, &send, 60_000, |_| false).await;
@@ -174,30 +182,17 @@ fn a_start_that_cannot_read_its_running_time_keeps_a_chunk_for_one_more_life_onl
 fn a_restart_does_not_forget_how_long_a_stall_has_lasted() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(130, 4) }, async |world| {
         world.run_heights(2).await;
-        let (blocks, caught) = ([orphan(world), orphan(world)], Arc::new(Mutex::new(Vec::new())));
-        let catcher = caught.clone();
-        let send = forge(world, move |_, to, message| match message {
-            Message::ChunkDelivery(delivery) => {
-                catcher.lock().extend((to == 1).then_some(delivery));
-                Forgery::Loss
-            }
-            _ => Forgery::None,
-        });
-        blocks.iter().for_each(|truth| world.producers[0].hand_in_to(truth, vec![0, 3]));
-        forge_for(world, &send, 60_000, |_| false).await;
+        let blocks = [orphan(world), orphan(world)];
+        world.run_for(60_000).await;
         world.machines.iter_mut().for_each(Machine::kill);
         world.machines[..2].iter_mut().for_each(Machine::start);
-        world.net().surrender(|_| Fate::Deliver);
         let mut is_taken = Vec::new();
         for truth in &blocks {
             world.run_for(1000).await;
             world.machines.iter().for_each(Machine::pause);
             world.skip(HOUR_MS * 2 / 3).await;
             world.machines.iter().for_each(Machine::resume);
-            let delivery = caught.lock().iter().find(|it| it.header == truth.header).cloned();
-            let message = Message::ChunkDelivery(delivery.expect("its chunk was sent"));
-            let (lane, bytes) = (message.lane(), encode(&message).into());
-            world.net().inject(Packet { from: 0, to: 1, lane, bytes });
+            spread(world, truth, 0, 1);
             world.run_for(1000).await;
             is_taken.push(world.holds(1, truth));
             world.machine(1).crash();

@@ -1,5 +1,4 @@
-//! What `retention.rs` demanded before ages went by running time: once its day is over, a bundle
-//! has expired and its space is freed. See `journal/bug-85-kept-too-long.md`.
+//! Once its day is over, a bundle has expired and its space is freed. See `journal/bug-85-kept-too-long.md`.
 
 use super::*;
 
@@ -34,46 +33,20 @@ fn space_is_freed_after_an_outage() {
     .unwrap();
 }
 
+/// The liars' silence leaves no denial to spare.
 #[test]
-#[should_panic(expected = "its space is freed")] // Open bug 85.
-fn repair_gives_a_block_that_was_only_saved_the_rest_of_its_day_and_no_more() {
-    simulate(&Setup { period_heights: PERIOD, ..Setup::new(20, 4) }, async |world| {
-        let (truth, _) = restored_at_half_time(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
-    })
-    .unwrap();
-}
-
-#[test]
-#[should_panic(expected = "its space is freed")] // Open bug 85.
-fn a_chunk_that_was_restored_in_its_last_minutes_goes_with_the_others() {
-    simulate(&Setup { period_heights: PERIOD, ..Setup::new(24, 7) }, async |world| {
-        let truth = saved_twice_and_restored(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
-    })
-    .unwrap();
-}
-
-#[test]
-#[should_panic(expected = "its space is freed")] // Open bug 85.
-fn an_orphans_restored_chunk_goes_with_the_others() {
-    let liars = vec![(0, vec![BackInvalid]), (1, vec![BackInvalid])];
-    simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(25, 7) }, async |world| {
-        let (truth, _) = orphaned_and_restored(world).await;
-        world.require(holders(world, &truth).is_empty(), "its space is freed");
-    })
-    .unwrap();
-}
-
-#[test]
-#[should_panic(expected = "it is called gone")] // Open bug 85.
-fn a_block_that_was_only_saved_is_gone_while_its_last_holder_has_yet_to_prune() {
+fn a_block_that_was_only_saved_is_gone_although_a_holder_was_switched_off_for_hours() {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(21, 7) }, async |world| {
-        let truth = left_with_one_holder(world).await;
+        let truth = saved_only(world).await;
+        world.run_for(1000).await;
+        world.machine(6).kill();
+        world.age(HOUR_MS).await;
+        switch_off_for(world, 6, HOUR_MS).await;
+        world.age(24 * HOUR_MS).await;
+        expect_freed(world, &truth).await;
         let answers = futures::join!(refusal(world, 6, &truth), refusal(world, 2, &truth));
-        let gone = (Some(Missing::Expired), Some(Missing::Unknown));
-        world.require(answers == gone, "it is called gone");
+        assert_eq!(answers, (Some(Missing::Unknown), Some(Missing::Unknown)));
     })
     .unwrap();
 }

@@ -46,17 +46,17 @@ fn repeated_hand_ins_hold_up_no_other_chain() {
     waits.assert_under(10_000);
 }
 
-/// Validator 0 asks every holder to sign for the next period, as they do around a period's end.
-async fn certify_for_the_next_period(world: &mut World, block: BlockId) -> SavedCertificate {
-    let period = state(world, 0).period() + 1;
-    let votes = Arc::new(Mutex::new(AvailabilityVotes::new(block, period)));
+/// Validator 0 asks every holder to sign for the next tick, as they do around a tick's end.
+async fn certify_for_the_next_tick(world: &mut World, block: BlockId) -> SavedCertificate {
+    let tick = state(world, 0).tick() + 1;
+    let votes = Arc::new(Mutex::new(AvailabilityVotes::new(block, tick)));
     let heard = votes.clone();
     world.net().tap(move |from, lane, message| {
         if let (Lane::Duty, Ok(Message::AvailabilityVote(vote))) = (lane, decode(message)) {
             heard.lock().add(from, &vote);
         }
     });
-    let ask: bytes::Bytes = encode(&Message::AskAvailabilityVote { block, period }).into();
+    let ask: bytes::Bytes = encode(&Message::AskAvailabilityVote { block, tick }).into();
     for to in world.validator_set().thresholds().indices() {
         world.net().inject(Packet { from: 0, to, lane: Lane::Duty, bytes: ask.clone() });
     }
@@ -66,7 +66,7 @@ async fn certify_for_the_next_period(world: &mut World, block: BlockId) -> Saved
 
 /// Two lying backers give the producer such a certificate. It can only pass it to the leaders.
 #[test]
-fn a_certificate_for_the_next_period_does_not_make_its_block_wait() {
+fn a_certificate_for_the_next_tick_does_not_make_its_block_wait() {
     let mut setup = network(13);
     add_chains(&mut setup, 1, load(6000, 2000, 1.0));
     simulate(&setup, async |world| {
@@ -86,7 +86,7 @@ fn a_certificate_for_the_next_period_does_not_make_its_block_wait() {
             world.handle(backer).unwrap().hand_in(hand_in).await.unwrap()
         };
         let (candidate, _) = join(ask(liars[0]), ask(liars[1])).await;
-        let saved = certify_for_the_next_period(world, truth.id()).await;
+        let saved = certify_for_the_next_tick(world, truth.id()).await;
         world.require(world.checker().ending(truth.id()).is_none(), "it is not included yet");
         let postdated = Entry::Candidate(Box::new(Candidate { saved, ..candidate }));
         world.handle(honest).unwrap().consensus().submit(postdated);

@@ -1,0 +1,124 @@
+//! What repair tells the operator, and when it calls a disk intact again.
+
+use super::Repair;
+use crate::{
+    Progress,
+    context::{Context, HeightAnswer},
+    repair::jobs::RepairJob,
+};
+
+/// For how long after its old votes have lapsed a restart still waits for held records' first tries.
+const YOUNG_MS: u64 = 30_000;
+
+/// How far the votes of earlier runs are from lapsing.
+#[derive(Default)]
+pub(super) enum Start {
+    #[default]
+    Unasked,
+    Asked(HeightAnswer),
+    /// They name this tick at the latest.
+    Voted(u64),
+    /// They lapsed in this tick. Their blocks are pending, or have a record before the number `end`.
+    Over {
+        tick: u64,
+        end: u64,
+        at: u64,
+    },
+}
+
+impl Start {
+    pub fn has_lapsed(&self) -> bool {
+        matches!(self, Self::Over { .. })
+    }
+}
+
+/// The chunks that are not here.
+#[derive(Default)]
+struct Count {
+    sure: u64,
+    /// Those of held records that are being tried for the first time, and those that too few hold.
+    untried: u64,
+    scarce: u64,
+}
+
+impl Repair {
+    /// Of the held records, it counts only those up to the tick `last`.
+    fn count(&self, ctx: &Context, last: u64) -> Count {
+        let mut count = Count::default();
+        let mut add = |sure, held, rounds| {
+            count.sure += sure;
+            *if rounds == 0 { &mut count.untried } else { &mut count.scarce } += held;
+        };
+        // Helpers restore newest first, and so do the pages open.
+        let mut helped = self.helped;
+        for lack in self.ledger.lacking.values().rev() {
+            let back = helped.min(lack.ruled.saturating_sub(1));
+            helped -= back;
+            add(lack.ruled - back, if lack.oldest <= last { lack.held } else { 0 }, lack.rounds);
+        }
+        for (block, gap) in &self.gaps {
+            // A chunk that has come keeps its gap until that is due.
+            if gap.restoring || !ctx.disk.chunks.lasts(block, gap.tick) {
+                let is_sure = gap.is_sure || gap.page.is_none();
+                add(is_sure.into(), (!is_sure && gap.first_tick <= last).into(), gap.rounds);
+            }
+        }
+        count
+    }
+
+    /// A held record may be of a block that was never saved and that nobody can rebuild, and silent
+    /// liars can keep that from being shown. It counts as missing only if this validator may have
+    /// signed for it: on a disk that is known to have lost data, and while a start is young.
+    pub fn progress(&self, ctx: &Context) -> Progress {
+        let (all, lost) = (self.count(ctx, u64::MAX), ctx.disk.chunks.lost_count() as u64);
+        let has_lost_data = !(ctx.disk.is_intact)() && lost == 0;
+        let (untried, in_doubt) = match self.start {
+            Start::Over { tick, at, .. } if !has_lost_data => {
+                (if ctx.now < at + YOUNG_MS { self.count(ctx, tick).untried } else { 0 }, 0)
+            }
+            Start::Over { tick, .. } => {
+                let old = self.count(ctx, tick);
+                (old.untried, old.scarce)
+            }
+            _ => (all.untried, all.scarce),
+        };
+        let is_unread = !matches!(self.start, Start::Over { end, .. } if self.ledger.has_read(end));
+        let missing = (all.sure + untried + u64::from(is_unread)).max(lost) + in_doubt;
+        let (unsure, restored) =
+            (all.untried + all.scarce - untried, ctx.meters.chunks_restored.get());
+        Progress { missing, in_doubt, unsure, restored }
+    }
+
+    /// About how many chunks helpers could restore now.
+    pub fn wanted_from_helpers(&self, ctx: &Context) -> u64 {
+        if self.is_disk_full || self.pages_yield(ctx) {
+            return 0;
+        }
+        let opened = self.gaps.values().filter(|gap| gap.is_sure && gap.page.is_some()).count();
+        let counted: u64 = self.ledger.lacking.values().map(|lack| lack.ruled).sum();
+        opened as u64 + counted.saturating_sub(self.helped)
+    }
+
+    /// Call it only while the validator is synced.
+    pub(super) fn conclude(&mut self, ctx: &mut Context) {
+        match &self.start {
+            // Nobody signs for a chunk before the first relay block, so no earlier run has done so.
+            Start::Unasked if (ctx.started_at_genesis)() => {
+                self.start = Start::Over { tick: 0, end: 0, at: 0 }
+            }
+            Start::Unasked => self.start = Start::Asked((ctx.ask_height)()),
+            // A holder signs for at most the tick after that of its state.
+            Start::Asked(answer) if ctx.has_reached(answer) => {
+                self.start = Start::Voted(ctx.state.tick() + 1);
+            }
+            Start::Voted(tick) if ctx.state.has_lapsed(*tick) => {
+                let (tick, end) = (ctx.state.tick(), ctx.state.records().end());
+                self.start = Start::Over { tick, end, at: ctx.now };
+            }
+            _ => {}
+        }
+        if !(ctx.disk.is_intact)() && self.progress(ctx).missing == 0 {
+            ctx.job(RepairJob::MarkIntact);
+        }
+    }
+}
