@@ -10,8 +10,8 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment,
-    Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+    BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment, Tickets,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
 use lattice_relay::Pending;
 use lattice_store::{Key, SegmentStore};

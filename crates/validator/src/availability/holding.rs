@@ -127,7 +127,8 @@ impl Holder {
     }
 
     pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, tick: u64) {
-        if self.still_to_sign(ctx, from, (block, tick), &[from]) && let Some(until) = self.free_until(ctx, &block, tick)
+        if self.still_to_sign(ctx, from, (block, tick), &[from])
+            && let Some(until) = self.free_until(ctx, &block, tick)
         {
             self.sign_again(ctx, from, (block, tick), until, &[from]);
         }

@@ -57,7 +57,9 @@ fn a_liar_who_replays_nonces_fences_nobody() {
             world.machine(6).disk.wipe();
             world.machine(6).start();
             let height = world.checker().height();
-            let votes = |one: lattice_validator::Handle| one.status().synced && one.status().height >= height;
+            let votes = |one: lattice_validator::Handle| {
+                one.status().synced && one.status().height >= height
+            };
             let all_vote = |world: &World| (1..7).all(|one| world.handle(one).is_some_and(votes));
             world.expect("every honest validator votes", 20_000, all_vote).await;
             // Its repair ends only when its old disk's votes have lapsed.

@@ -45,7 +45,7 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
         world.machine(6).start();
         world.net().surrender(|packet| match message_of(packet) {
             Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
-            Some(message) if packet.from == 6 && is_for_repair(&message) => Fate::Lose,
+            Some(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
             _ => Fate::Deliver,
         });
         world.run_for(60_000).await;
@@ -79,7 +79,7 @@ fn a_saved_block_is_served_although_its_stage_is_not_known() {
         world.net().surrender(|packet| match message_of(packet) {
             Some(Message::Expired(_)) => Fate::Lose,
             Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
-            Some(message) if packet.from == 6 && is_for_repair(&message) => Fate::Lose,
+            Some(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
             _ => Fate::Deliver,
         });
         for validator in (0..7).rev() {
