@@ -78,12 +78,19 @@ impl Client {
 
     /// A false group costs only time, and is replaced when its members fail, so a few will do. They
     /// are drawn anew each time.
-    pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
+    pub(crate) async fn ask_group(
+        &self,
+        chain: &ChainName,
+    ) -> Result<(Vec<ValidatorIndex>, Vec<ValidatorIndex>), Error> {
         let ask = |at| async move {
             let info = self.polling().chain_at(at, chain).await?;
             Ok((info.backers, info.spare_backers))
         };
-        let (members, spares) = self.agreed(self.witnesses(), ask).await?;
+        self.agreed(self.witnesses(), ask).await
+    }
+
+    pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
+        let (members, spares) = self.ask_group(chain).await?;
         self.with_group(chain, |group| {
             (group.members, group.spares, group.fetched) = (members, spares, Some(Instant::now()));
         });

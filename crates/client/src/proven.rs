@@ -1,9 +1,11 @@
 //! A chain's tips and terms by proof. Liars can withhold a height, and can make nothing up.
 
-use crate::{Client, Error, blocking, quorum_query::Denials, sizes::Size};
+use crate::{Client, Code, Error, blocking, quorum_query::Denials, sizes::Size};
 use lattice_protocol::{ChainInfo, ChainName, ChainProof, Digest, ValidatorIndex};
 use std::time::Duration;
-use tokio::sync::Mutex;
+
+/// So that one silent validator seldom costs anything.
+const FIRST_ASKED: usize = 2;
 
 /// A chain as it was at a final relay height. It names no backers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,29 +15,21 @@ pub struct ProvenChain {
 }
 
 impl Client {
-    /// The chain at a height that misses nothing that was final at this call. One of a third and one
-    /// is honest and current, so the greatest height among them will do.
+    /// The chain at a height that misses nothing that was final at this call. Its proof holds a nonce
+    /// of ours, so any one validator will do. That takes a relay block.
     pub async fn current_chain(&self, name: &ChainName) -> Result<ProvenChain, Error> {
-        let (best, path) = (&Mutex::new(None::<ProvenChain>), &format!("/v1/chains/{name}/proof?"));
+        let nonce = Digest(rand::random());
+        let path = &format!("/v1/chains/{name}/proof?nonce={nonce}&");
         let ask = |at| async move {
             let proof: ChainProof = self.poll(Size::Proof, at, path, Duration::ZERO).await?;
-            let mut best = best.lock().await;
-            if best.as_ref().is_none_or(|best| proof.height() > best.height) {
-                *best = Some(self.verified_chain(name, proof).await?);
+            if !proof.holds(nonce) {
+                return Err(Error::lie("the proof may be old"));
             }
-            Ok(())
+            self.verified_chain(name, proof).await
         };
-        let (certain, mut answers) = (self.certain(), 0);
-        let mut denials = Denials::new(certain);
-        let judge = |answer: Result<(), Error>| match answer {
-            Ok(()) => {
-                answers += 1;
-                (answers == certain).then_some(Ok(()))
-            }
-            Err(error) => denials.add(error).map(Err),
-        };
-        self.survey(certain, ask, judge).await.ok_or_else(|| denials.undecided())??;
-        Ok(best.lock().await.take().expect("the first answer was verified"))
+        let mut denials = Denials::new(self.certain());
+        let found = self.survey(FIRST_ASKED, ask, |answer| denials.judge(answer)).await;
+        found.unwrap_or_else(|| Err(denials.undecided()))
     }
 
     /// Has a validator, drawn anew, wait for a relay height above `known` at which the chain's digest
@@ -47,19 +41,32 @@ impl Client {
         unlike: Option<Digest>,
         wait: Duration,
     ) -> Result<Option<ProvenChain>, Error> {
-        self.chain_above(self.some(1)[0], name, known, unlike, wait).await
+        let unlike = unlike.map(|digest| format!("unlike={digest}&")).unwrap_or_default();
+        let query = format!("after={}&{unlike}", known());
+        self.chain_above(self.some(1)[0], name, known, &query, wait).await
     }
 
-    pub(crate) async fn chain_above(
+    /// One validator's proof of a height from `least` on.
+    pub(crate) async fn chain_at_least(
+        &self,
+        at: ValidatorIndex,
+        name: &ChainName,
+        least: u64,
+    ) -> Result<ProvenChain, Error> {
+        let query = if least > 0 { format!("min_height={least}&") } else { String::new() };
+        let proven = self.chain_above(at, name, || least.saturating_sub(1), &query, Duration::ZERO);
+        proven.await?.ok_or_else(|| Code::NotSynced.because("it has an older height").into())
+    }
+
+    async fn chain_above(
         &self,
         at: ValidatorIndex,
         name: &ChainName,
         known: impl Fn() -> u64,
-        unlike: Option<Digest>,
+        query: &str,
         wait: Duration,
     ) -> Result<Option<ProvenChain>, Error> {
-        let unlike = unlike.map(|digest| format!("unlike={digest}&")).unwrap_or_default();
-        let path = format!("/v1/chains/{name}/proof?hint=true&after={}&{unlike}", known());
+        let path = format!("/v1/chains/{name}/proof?hint=true&{query}");
         let proven = match self.poll::<ChainProof>(Size::Proof, at, &path, wait).await? {
             proof if proof.height() <= known() => Ok(None),
             proof => self.verified_chain(name, proof).await.map(Some),

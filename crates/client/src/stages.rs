@@ -78,7 +78,17 @@ impl Client {
     ) -> Result<BlockStatus, Error> {
         let (until, wait) = until.unwrap_or((Stage::Received, Duration::ZERO));
         let path = format!("/v1/blocks/{id}?until={until}&{}", self.hint(wait));
-        let said: BlockStatus = self.poll(Size::Short, at, &path, wait).await?;
+        self.status_at(at, id, &path, wait).await
+    }
+
+    async fn status_at(
+        &self,
+        at: ValidatorIndex,
+        id: BlockId,
+        path: &str,
+        wait: Duration,
+    ) -> Result<BlockStatus, Error> {
+        let said: BlockStatus = self.poll(Size::Short, at, path, wait).await?;
         let is_ruled = matches!(said.stage, Stage::Final | Stage::Invalid | Stage::Orphaned);
         if said.header.id() != id || !(is_ruled || OPEN.contains(&said.stage)) {
             return Err(Error::lie("that is not the block's status"));
@@ -102,9 +112,26 @@ impl Client {
         Ok(status)
     }
 
-    pub(crate) async fn vouched_status(&self, id: BlockId) -> Result<BlockStatus, Error> {
+    /// Hundreds are asked in waves, and each would wait for a relay block of its own. So a height is
+    /// proven current first, if the block seems to be open. Their hints from that height on will do.
+    async fn current_height_for(&self, id: BlockId) -> Option<u64> {
+        if self.takes_hints() || self.is_small() {
+            return None;
+        }
+        let (hasty, at) = (self.hasty(), self.some(1)[0]);
+        let said = timeout(self.silence(), hasty.claimed_status(at, id, None)).await.ok()?.ok()?;
+        let open = Some(said).filter(|said| !said.stage.is_end())?;
+        let proven = timeout(self.0.config.request_time, self.current_chain(&open.chain)).await;
+        Some(proven.ok()?.ok()?.height)
+    }
+
+    async fn vouched_status(&self, id: BlockId) -> Result<BlockStatus, Error> {
+        let path = &match self.current_height_for(id).await {
+            Some(height) => format!("/v1/blocks/{id}?hint=true&min_height={height}&"),
+            None => format!("/v1/blocks/{id}?{}", self.hint(Duration::ZERO)),
+        };
         let ask = |at| async move {
-            let status = self.claimed_status(at, id, None).await?;
+            let status = self.status_at(at, id, path, Duration::ZERO).await?;
             if !status.stage.is_end() {
                 return Ok(status);
             }

@@ -15,7 +15,7 @@ use tokio::{
 
 /// Validators that are asked for a newer proof at a time.
 const PROVERS: usize = 3;
-/// A third and one may be within reach when a quorum is not, so after this they are asked as well.
+/// One validator may be within reach when a quorum is not, so after this a nonce is sent as well.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Client {
@@ -59,15 +59,16 @@ impl Client {
                 None => voucher.chain.is_some(),
             };
             if said.len() >= thresholds.quorum() {
-                let mut ahead = Vec::from_iter(said.iter().filter(is_ahead).map(|&(at, _)| at));
+                let mut ahead = Vec::from_iter(said.iter().filter(is_ahead).copied());
                 if said.len() - ahead.len() >= thresholds.quorum() {
                     return Some(best);
                 }
-                ahead.retain(|at| (proofs.is_empty() || is_overdue) && !asked.contains(at));
-                for &at in ahead.partial_shuffle(&mut rand::rng(), PROVERS).0.iter() {
+                ahead.retain(|(at, _)| (proofs.is_empty() || is_overdue) && !asked.contains(at));
+                for &(at, Voucher { height, .. }) in
+                    ahead.partial_shuffle(&mut rand::rng(), PROVERS).0.iter()
+                {
                     asked.push(at);
-                    let known = reached.map_or(0, |(height, _)| height);
-                    proofs.push(self.chain_above(at, name, move || known, None, Duration::ZERO));
+                    proofs.push(self.chain_at_least(at, name, height));
                     retry.reset();
                 }
             }
@@ -82,7 +83,7 @@ impl Client {
                 },
                 Some(proven) = proofs.next() => {
                     let is_newer = |new: &ProvenChain| best.as_ref().is_none_or(|it| it.height < new.height);
-                    if let Some(new) = proven.ok().flatten().filter(is_newer) {
+                    if let Some(new) = proven.ok().filter(is_newer) {
                         (reached, best) = (Some((new.height, new.info.digest())), Some(new));
                     }
                 }

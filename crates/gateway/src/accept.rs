@@ -62,7 +62,7 @@ impl Gateway {
     async fn terms(&self) -> Result<ChainInfo, Problem> {
         if self.ledger.borrow().terms.is_err()
             && let Ok(Err(error)) =
-                timeout(DENIAL_TIME, self.client.hasty().certain_chain(&self.chain)).await
+                timeout(DENIAL_TIME, self.client.polling().certain_chain(&self.chain)).await
             && error.code() == Some(Code::UnknownChain)
         {
             return Err(error.into());

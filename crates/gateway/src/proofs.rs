@@ -1,8 +1,8 @@
 //! Proofs, and the evidence that there is none yet.
 //!
 //! A few validators can say "not final" of any block, and the ledger may be old. So the gateway
-//! says it only of a number above the final tip that a third and one give just then, each having
-//! consulted a quorum. A stream of events only asks again, and spares them that.
+//! says it only of a number above a final tip that is proven current just then. A stream of events only
+//! asks again, and is spared that.
 
 use super::{Gateway, ledger::Ledger, questions::Care};
 use lattice_client::Error;

@@ -58,6 +58,7 @@ pub enum Entry {
     Change(Box<crate::Change>),
     /// A tick, a step of the clock or a held record (R3).
     Attested(Box<Attested>),
+    Readers(crate::Readers),
 }
 
 #[derive(

@@ -12,6 +12,7 @@ pub enum Kind {
     /// With the steps of the clock.
     Tick,
     Beacon,
+    Readers,
     Votes,
     Late,
     Evidence,
@@ -43,6 +44,7 @@ impl Kind {
             Entry::Attested(_) => Self::Tick,
             Entry::Beacon(_) => Self::Beacon,
             Entry::Votes(_) => Self::Votes,
+            Entry::Readers(_) => Self::Readers,
             Entry::Late(_) => Self::Late,
             Entry::Commitment(_) => Self::Commitment,
             Entry::Evidence(_) => Self::Evidence,
@@ -62,6 +64,7 @@ impl Kind {
             Self::Held => terms(30, (1, 2), 256),
             Self::Beacon => terms(1, (1, 2), 64),
             Self::Votes => terms(1, (20, 30), 1),
+            Self::Readers => terms(0, (1, 0), 1),
             Self::Late => terms(1, (2, 2), 1),
             Self::Commitment => terms(1, (10, 10), 4),
             Self::Evidence => terms(0, (3, 0), 16),
@@ -126,6 +129,7 @@ impl Name {
             Entry::Beacon(beacon) => beacon.height,
             // A validator's newer votes hold all of its older ones that are still of use.
             Entry::Votes(votes) => votes.body.validator.into(),
+            Entry::Readers(readers) => readers.validator.into(),
             Entry::Late(late) => late.body.validator.into(),
             Entry::Commitment(commitment) => {
                 owned(commitment.body.number, commitment.body.validator)

@@ -19,6 +19,7 @@
 //! | disputes (R7) and punishment (R9) | `disputes`, `ballots`, `offence` |
 //! | lapses and trials (R19) | `lapses` |
 //! | finality (R8) | `finality` |
+//! | what a reader can have proven | `witness`, `readers` |
 
 mod allowance;
 mod approval;
@@ -49,6 +50,7 @@ mod outgoing;
 mod pending;
 mod pending_blocks;
 mod pool;
+mod readers;
 mod records;
 mod rejection;
 mod reservations;

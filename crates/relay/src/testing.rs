@@ -295,9 +295,19 @@ impl Net {
 
     /// A genuine proof of any tips and terms, for scripted validators.
     pub fn chain_proof(&self, info: &ChainInfo, height: u64) -> ChainProof {
+        self.chain_proof_for("", info, height)
+    }
+
+    /// The same, in answer to a URL's query, which may have a reader's nonce.
+    pub fn chain_proof_for(&self, query: &str, info: &ChainInfo, height: u64) -> ChainProof {
+        let nonce = query.split('&').find_map(|pair| pair.strip_prefix("nonce=")?.parse().ok());
+        let witness = lattice_protocol::ReaderWitness::default();
+        let readers = nonce.and_then(|nonce| witness.root(nonce)).unwrap_or(Digest::ZERO);
+        let reader_witness = nonce.map(|_| witness);
         let chain = ChainInfo { backers: Vec::new(), spare_backers: Vec::new(), ..info.clone() };
         let zero = Digest::ZERO;
-        let state_witness = StateWitness { chain: zero, index: 0, path: Vec::new(), state: zero };
+        let state_witness =
+            StateWitness { chain: zero, index: 0, path: Vec::new(), readers, state: zero };
         let state = state_witness.root(&chain).expect("the only leaf");
         let header = RelayHeader {
             height,
@@ -308,7 +318,7 @@ impl Net {
             state,
             rulings: zero,
         };
-        ChainProof { chain, state_witness, finality_certificate: self.seal(header) }
+        ChainProof { chain, state_witness, reader_witness, finality_certificate: self.seal(header) }
     }
 
     fn seal(&self, header: RelayHeader) -> FinalityCertificate {

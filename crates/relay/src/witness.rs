@@ -53,7 +53,7 @@ impl Chain {
 impl State {
     /// Commits to the whole state. Only parts that changed are hashed again, and the tree above them.
     pub(crate) fn open_root(&self) -> Digest {
-        StateWitness::state_root(self.chain_tree().root(), self.digest())
+        StateWitness::state_root(self.chain_tree().root(), self.readers.hash(), self.digest())
     }
 
     pub fn witness(&self, name: &ChainName) -> Option<StateWitness> {
@@ -62,6 +62,7 @@ impl State {
             chain: self.chain(name)?.plain_digest(),
             index: index as u32,
             path: self.chain_tree().path(index),
+            readers: self.readers.hash(),
             state: self.digest(),
         })
     }

@@ -7,12 +7,11 @@ pub struct Overload {
     span_ms: u64,
     until: u64,
     late_at: Option<u64>,
-    starved_until: u64,
 }
 
 impl Overload {
     pub fn new(span_ms: u64) -> Self {
-        Self { span_ms, until: 0, late_at: None, starved_until: 0 }
+        Self { span_ms, until: 0, late_at: None }
     }
 
     /// Under overload some validator is always idle for a moment, and producers would find it, so
@@ -25,17 +24,11 @@ impl Overload {
     pub fn on_late_waking(&mut self, now: u64) {
         if self.late_at.replace(now).is_some_and(|before| now < before + self.span_ms) {
             self.on_sign(now);
-            self.starved_until = self.until;
         }
     }
 
     pub fn is_on(&self, now: u64) -> bool {
         now < self.until
-    }
-
-    /// Whether the event loop is the sign. Checks can be behind on a machine with CPU to spare.
-    pub fn is_starved(&self, now: u64) -> bool {
-        now < self.starved_until
     }
 }
 

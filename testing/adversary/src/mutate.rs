@@ -106,6 +106,7 @@ impl Mutator {
                 votes.body.validator = self.me;
                 self.sign(votes);
             }
+            Entry::Readers(readers) => readers.validator = self.me,
             Entry::Late(late) => {
                 late.body.validator = self.me;
                 self.sign(late);

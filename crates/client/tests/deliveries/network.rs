@@ -35,13 +35,15 @@ pub struct Request {
     /// It is the first step of a hand-in.
     pub is_ask: bool,
     pub body: Body,
+    #[allow(dead_code, reason = "only `thirds` reads it")]
+    pub query: String,
 }
 
 impl Request {
     pub fn new(path: &str, body: Body) -> Self {
         let parts: Vec<_> = path.split('/').map(String::from).collect();
         let (to, path) = (parts[1].parse().unwrap(), parts.into_iter().skip(3).collect());
-        Self { to, path, is_ask: false, body }
+        Self { to, path, is_ask: false, body, query: String::new() }
     }
 
     pub fn path(&self) -> Vec<&str> {
@@ -131,8 +133,10 @@ impl Network {
     ) -> Client {
         let carrier: Carrier = Arc::new(move |mut sent| {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
+            let query = sent.url().query().unwrap_or_default().into();
             let is_ask = sent.url().as_str().ends_with("step=ask");
-            let response = answer(Request { is_ask, ..Request::new(sent.url().path(), body) });
+            let response =
+                answer(Request { is_ask, query, ..Request::new(sent.url().path(), body) });
             let limited = timeout(*sent.timeout().expect("a time limit"), response);
             let passed_on = |response: Response| {
                 response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into()

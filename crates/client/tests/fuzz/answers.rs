@@ -139,7 +139,7 @@ async fn no_false_proof_of_a_chain_is_believed() {
     let validators = Validators::start().await;
     let (client, name) =
         (Client::new(validators.validator_set.clone()), &validators.draft.header.body.chain);
-    let truth = client.current_chain(name).await.unwrap().info;
+    let truth = client.poll_chain(name, || 0, None, Duration::ZERO).await.unwrap().unwrap().info;
     for rng in inputs(300) {
         *validators.mood.lock() = Mood::Lying(Box::new(rng));
         if let Ok(Some(proven)) = client.poll_chain(name, || 0, None, Duration::ZERO).await {

@@ -1,6 +1,9 @@
 //! A chain's terms and tips are true and recent, however fast the tips move.
 
-use crate::{LIARS, NETWORK, after, among_liars};
+use crate::{
+    LIARS, NETWORK, after, among_liars,
+    network::{ROUND_TRIP, Request},
+};
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -10,10 +13,10 @@ use futures::{
     future::{join_all, pending},
 };
 use lattice_client::{
-    Code,
+    Client, Code,
     wire::{BlockStatus, ChainInfo, RulesInfo, Stage},
 };
-use lattice_protocol::{BlockId, Header, Proof, Tip};
+use lattice_protocol::{BlockId, ChainProof, Digest, Header, Proof, ReaderWitness, Tip};
 use lattice_relay::testing::chain;
 use std::{
     sync::{
@@ -46,23 +49,28 @@ fn info(finalized: Tip, included: Tip) -> ChainInfo {
     ChainInfo { finalized, included, schedule, ..NETWORK.info.clone() }
 }
 
-fn answer(info: ChainInfo, path: &[&str]) -> Response {
-    match path {
+/// What an honest validator says, for whom this is the chain at `height`.
+fn answer(info: ChainInfo, height: u64, request: &Request) -> Response {
+    match request.path()[..] {
         ["chains"] => Json([info]).into_response(),
         ["chains", _] => Json(info).into_response(),
-        ["chains", _, "final", number] => {
-            Json(&PROOFS[number.parse::<usize>().unwrap() - 1]).into_response()
+        ["chains", _, "proof"] => {
+            Json(NETWORK.net.chain_proof_for(&request.query, &info, height)).into_response()
         }
-        ["blocks", id] => match PROOFS.iter().find(|it| it.header.id().to_string() == *id) {
-            Some(proof) => Json(BlockStatus::new(&proof.header, Stage::Included)).into_response(),
-            None => Code::UnknownBlock.because("truly").into_response(),
-        },
         _ => Code::Busy.because("later").into_response(),
     }
 }
 
+/// A genuine proof of old tips, which has no nonce, another's, or ours in the wrong tree.
+static OLD: LazyLock<ChainProof> = LazyLock::new(|| {
+    let query = format!("nonce={}", Digest([1; 32]));
+    NETWORK.net.chain_proof_for(&query, &info(header(1).tip(), header(1).tip()), 1)
+});
+
 /// Old tips, invented ones that all liars share, others that each has for itself, and false terms.
-fn lie(kind: u16, liar: u16, path: &[&str]) -> Response {
+/// Each comes in a proof that is as genuine as liars can make it.
+fn lie(kind: u16, request: &Request) -> Response {
+    let (liar, mut proof) = (request.to, OLD.clone());
     let invented = |number, salt| Tip { number, id: BlockId([salt; 32]), ..header(1).tip() };
     let info = match kind {
         0 => info(header(1).tip(), header(1).tip()),
@@ -71,10 +79,30 @@ fn lie(kind: u16, liar: u16, path: &[&str]) -> Response {
         3 => info(invented(4, liar as u8), invented(7, liar as u8 % 2)),
         _ => ChainInfo { producers: Vec::new(), ..info(header(4).tip(), header(7).tip()) },
     };
-    match path {
-        ["chains"] | ["chains", _] => answer(info, path),
-        _ => Code::Busy.because("a lie").into_response(),
+    if request.path().last() != Some(&"proof") {
+        return answer(info, 0, request);
     }
+    proof.chain = ChainInfo { backers: Vec::new(), ..info };
+    let nonce = request.query.strip_prefix("nonce=").map(|rest| rest[..64].parse().unwrap());
+    match (liar % 3, nonce) {
+        (0, _) => proof.reader_witness = None,
+        (1, Some(nonce)) => {
+            proof.state_witness.readers = ReaderWitness::default().root(nonce).unwrap();
+        }
+        _ => {}
+    }
+    Json(proof).into_response()
+}
+
+/// The liars answer sooner.
+fn client(
+    lie: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    truth: impl Fn(&Request) -> Response + Send + Sync + 'static,
+) -> Client {
+    NETWORK.bare_client(move |request| match request.to {
+        ..LIARS => after(ROUND_TRIP / 10, lie(&request)),
+        _ => after(ROUND_TRIP, truth(&request)),
+    })
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,25 +110,30 @@ async fn liars_change_no_tip_and_no_term() {
     let truth = info(header(4).tip(), header(7).tip());
     for kind in 0..5 {
         let told = truth.clone();
-        let client = among_liars(
-            move |at, path| lie(kind, at, path),
-            move |_, path| answer(told.clone(), path),
-        );
-        assert_eq!(client.certain_chain(&chain(0)).await, Ok(truth.clone()));
+        let client = client(move |it| lie(kind, it), move |it| answer(told.clone(), 9, it));
+        for _ in 0..4 {
+            assert_eq!(client.certain_chain(&chain(0)).await, Ok(truth.clone()));
+        }
         assert_eq!(client.certain_chains().await, Ok(vec![(chain(0), Some(truth.clone()))]));
     }
+}
+
+/// Liars who are asked first have nothing that holds the nonce.
+#[tokio::test(start_paused = true)]
+async fn no_proof_from_before_the_call_is_taken_for_current() {
+    let client = client(|it| lie(0, it), |_| Code::Busy.because("later").into_response());
+    assert_eq!(client.certain_chain(&chain(0)).await.unwrap_err().code(), Some(Code::Unavailable));
 }
 
 /// No tip is named by a third and one, as when the chain moves on twice while they are asked.
 #[tokio::test(start_paused = true)]
 async fn tips_that_no_third_agrees_on_are_still_true_and_recent() {
-    let moving = |at: u16, path: &[&str]| {
-        let step = u64::from(at % 3);
-        answer(info(header(3 + step).tip(), header(6 + step).tip()), path)
+    let moving = |request: &Request| {
+        let step = u64::from(request.to % 3);
+        answer(info(header(3 + step).tip(), header(6 + step).tip()), 9 + step, request)
     };
     for kind in [0, 2, 3, 4] {
-        let client = among_liars(move |at, path| lie(kind, at, path), moving);
-        let told = client.certain_chain(&chain(0)).await.unwrap();
+        let told = client(move |it| lie(kind, it), moving).certain_chain(&chain(0)).await.unwrap();
         let numbers = (told.finalized.number, told.included.number);
         assert!(matches!(numbers, (3..=5, 6..=8)), "{numbers:?}");
         assert_eq!(told, info(header(numbers.0).tip(), header(numbers.1).tip()));
@@ -108,12 +141,39 @@ async fn tips_that_no_third_agrees_on_are_still_true_and_recent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_current_tip_takes_a_few_requests_among_600() {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    let client = NETWORK.bare_client(move |request| {
+        count.fetch_add(1, Relaxed);
+        after(ROUND_TRIP, answer(NETWORK.info.clone(), 9, &request))
+    });
+    assert_eq!(client.certain_chain(&chain(0)).await, Ok(NETWORK.info.clone()));
+    assert!(asked.load(Relaxed) <= 8, "{asked:?}");
+}
+
+/// A validator that is not asked for a hint waits for a relay block, and these never get one.
+#[tokio::test(start_paused = true)]
+async fn a_stage_is_asked_for_from_a_height_that_is_proven_current() {
+    let client = NETWORK.bare_client(|request| {
+        let is_current = request.query.contains("min_height=9&");
+        let stage = if is_current { Stage::Approved } else { Stage::Included };
+        match request.path()[..] {
+            ["blocks", _] if !request.query.contains("hint=true") => pending().boxed(),
+            ["blocks", _] => after(ROUND_TRIP, Json(BlockStatus::new(header(1), stage))),
+            _ => after(ROUND_TRIP, answer(NETWORK.info.clone(), 9, &request)),
+        }
+    });
+    assert_eq!(client.block(header(1).id()).await.unwrap().stage, Stage::Approved);
+}
+
+#[tokio::test(start_paused = true)]
 async fn liars_neither_hide_a_chain_nor_add_one_nor_vote_twice() {
     let added = ChainInfo { name: chain(1), ..NETWORK.info.clone() };
     let forged = ChainInfo { suspended: true, ..NETWORK.info.clone() };
     for list in [vec![], vec![NETWORK.info.clone(), added], vec![forged; 300]] {
-        let truth = |_, path: &[&str]| answer(NETWORK.info.clone(), path);
-        let client = among_liars(move |_, _| Json(&list).into_response(), truth);
+        let truth = |request: &Request| answer(NETWORK.info.clone(), 9, request);
+        let client = client(move |_| Json(&list).into_response(), truth);
         assert_eq!(client.certain_chains().await, Ok(vec![(chain(0), Some(NETWORK.info.clone()))]));
     }
 }
@@ -136,7 +196,7 @@ async fn a_silent_third_costs_neither_its_time_limit_nor_a_socket_for_each_quest
         let socket = Socket(open.clone());
         let answer = match request.to {
             ..LIARS => pending().boxed(),
-            _ => after(Duration::from_millis(50), Json(&NETWORK.info)),
+            _ => after(Duration::from_millis(50), answer(NETWORK.info.clone(), 9, &request)),
         };
         answer.inspect(move |_| drop(socket)).boxed()
     });
@@ -158,8 +218,8 @@ async fn liars_do_not_have_a_final_block_called_not_final() {
     // The liars are asked first, since the others were out of reach a moment ago.
     let is_back = Arc::new(AtomicBool::new(false));
     let seen = is_back.clone();
-    let client = among_liars(lie, move |_, path| match seen.load(Relaxed) {
-        true => answer(NETWORK.info.clone(), path),
+    let client = among_liars(lie, move |_, _| match seen.load(Relaxed) {
+        true => Json(&PROOFS[0]).into_response(),
         false => Code::NotSynced.because("truly").into_response(),
     });
     join_all((LIARS..600).map(|honest| client.status(honest))).await;

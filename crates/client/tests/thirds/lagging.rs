@@ -14,7 +14,7 @@ use lattice_relay::testing::chain;
 use std::{sync::Arc, time::Duration};
 
 const CERTAIN: u16 = LIARS + 2;
-/// As long as a validator may hold a read while it consults a quorum among 600.
+/// A relay block, after one leader's stalled turn.
 const QUORUM_TIME: Duration = Duration::from_millis(2500);
 
 fn new_info() -> ChainInfo {
@@ -29,10 +29,18 @@ fn client(are_heard: bool) -> Client {
     let new = (new_info(), BlockStatus::new(&header, Stage::Included));
     let carrier: Carrier = Arc::new(move |sent| {
         let path: Vec<_> = sent.url().path().split('/').collect();
-        let is_hint = sent.url().query().is_some_and(|query| query.contains("hint=true"));
+        let is_hint = sent
+            .url()
+            .query()
+            .is_some_and(|query| query.contains("hint=true") && !query.contains("min_height=2"));
         let say = |(info, status): &(ChainInfo, BlockStatus)| match path[3..] {
             ["chains"] => Json([info]).into_response(),
             ["chains", _] => Json(info).into_response(),
+            ["chains", _, "proof"] if info.suspended => {
+                Json(NETWORK.net.chain_proof_for(sent.url().query().unwrap(), info, 2))
+                    .into_response()
+            }
+            ["chains", _, "proof"] => Json(&crate::vouchers::PROOFS[0]).into_response(),
             _ => Json(status).into_response(),
         };
         let answer = match path[1].parse().unwrap() {

@@ -68,3 +68,16 @@ async fn a_chain_that_has_not_changed_takes_one_round_trip_whatever_a_third_do()
         assert!(start.elapsed() < ROUND_TRIP * 3 / 2, "{lie:?}: {:?}", start.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_look_that_too_few_vouch_for_is_made_by_a_nonce() {
+    let client = NETWORK.bare_client(|request| match request.path().last() {
+        Some(&"proof") if request.to >= LIARS => after(
+            ROUND_TRIP,
+            Json(NETWORK.net.chain_proof_for(&request.query, &PROOFS[1].chain, 2)),
+        ),
+        _ => pending().boxed(),
+    });
+    let told = client.vouched_chain(&chain(0), Some(proven(&PROOFS[0]))).await;
+    assert_eq!(told, Ok(proven(&PROOFS[1])));
+}

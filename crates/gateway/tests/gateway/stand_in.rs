@@ -111,7 +111,9 @@ impl Validators {
         let server = this.clone();
         let answer = async move |uri: Uri| {
             let path: Vec<_> = uri.path().split('/').collect();
-            let is_hint = uri.query().is_some_and(|query| query.contains("hint=true"));
+            let is_hint = uri
+                .query()
+                .is_some_and(|query| query.contains("hint=true") && !query.contains("min_height"));
             match (path.get(3..), server.stale.lock().as_ref().filter(|_| is_hint)) {
                 (Some(["chains", _]), Some(stale)) => return Json(stale).into_response(),
                 (Some(["chains", _, "proof"]), Some(stale)) => return server.old_proof(stale),
@@ -122,9 +124,9 @@ impl Validators {
             }
             match (path[1].parse().unwrap(), path.get(3..).unwrap_or_default()) {
                 (at, ["chains", name, "voucher"]) => {
-                    as_voucher(server.answer(at, &["chains", name, "proof"])).await
+                    as_voucher(server.answer(at, &["chains", name, "proof"], "")).await
                 }
-                (at, path) => server.answer(at, path),
+                (at, path) => server.answer(at, path, uri.query().unwrap_or_default()),
             }
         };
         tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
@@ -177,13 +179,17 @@ impl Validators {
         Json(page).into_response()
     }
 
-    fn answer(&self, at: u16, path: &[&str]) -> Response {
+    fn answer(&self, at: u16, path: &[&str], query: &str) -> Response {
         let info = self.chain.lock().clone();
         self.script.lock()(at, path).unwrap_or_else(|| match path {
             ["status"] => {
                 Json(NodeStatus { height: 5, synced: true, ..Default::default() }).into_response()
             }
             ["chains", _, "held"] => Json([(); 0]).into_response(),
+            ["chains", _, "proof"] if query.contains("nonce=") => {
+                let (height, net) = (self.proof(info.clone()).height(), self.net.get().unwrap());
+                Json(net.chain_proof_for(query, &info, height)).into_response()
+            }
             ["chains", _, "proof"] => Json(self.proof(info)).into_response(),
             ["chains", _] => Json(info).into_response(),
             ["chains", _, "final", at] if at.parse::<u64>().unwrap() > info.finalized.number => {

@@ -213,9 +213,9 @@ impl Wait {
 #[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Hint {
-    /// The caller only polls, or wants this server's own view. No quorum need be consulted, so
+    /// The caller only polls, or wants this server's own view. No relay block is waited for, so
     /// tips, terms, lists, stages and `not-final` may be old.
-    // It saves a tick of 100 ms and a round trip for each answer, and up to 2.4 s more among 600. That
+    // It saves the time of a relay block or two for each answer. That
     // last figure is computed, and was not measured. It is off because a validator that was just cut
     // off then gives old tips for 12 s, and says `not-final` of a final block. Turn it on in a poll
     // that only asks again, as the library does. See `journal/bug-62-stale-no.md`.

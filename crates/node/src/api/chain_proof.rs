@@ -4,16 +4,22 @@ use super::{
     Api, problems,
     reads::{QUORUM_TIME, registered},
 };
-use axum::{Json, extract::State};
-use lattice_consensus::Finalized;
+use axum::{
+    Json,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use futures::StreamExt;
+use lattice_consensus::{Finalized, Mode};
 use lattice_http::{
     Problem,
     server::{Hint, Path, Query, Wait},
     wire::Voucher,
 };
-use lattice_protocol::{ChainName, ChainProof, Digest};
+use lattice_protocol::{ChainName, ChainProof, Digest, ReaderWitness};
 use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
@@ -24,6 +30,8 @@ pub struct Known {
     after: Option<u64>,
     /// And for tips and terms with another hash than this.
     unlike: Option<Digest>,
+    /// Random bytes. The proof is then of a relay block that holds them, and so was made after them.
+    nonce: Option<Digest>,
 }
 
 /// A chain's tips and terms, proven against a final relay header.
@@ -34,10 +42,17 @@ pub struct Known {
 pub async fn chain_proof(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
-    Query(Known { after, unlike }): Query<Known>,
+    Query(Known { after, unlike, nonce }): Query<Known>,
     Query(wait): Query<Wait>,
     Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<ChainProof>, Problem> {
+    if let Some(nonce) = nonce {
+        api.state()?;
+        let proven =
+            api.limits.waits.take(1)?.hold(timeout(QUORUM_TIME, api.holding(nonce))).await?;
+        let (height, witness) = proven.ok().flatten().ok_or_else(problems::not_synced)?;
+        return proof(&height, &name, Some(witness));
+    }
     let hint = hint && api.state()?.chain(&name).is_some();
     let height = {
         let state = api.current_state(Hint { hint }).await?;
@@ -52,10 +67,19 @@ pub async fn chain_proof(
         api.newest_that(QUORUM_TIME, |newest| newest.header.height >= height).await
     };
     let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
+    proof(&newest, &name, None)
+}
+
+fn proof(
+    height: &Finalized,
+    name: &ChainName,
+    reader_witness: Option<ReaderWitness>,
+) -> Result<Json<ChainProof>, Problem> {
     Ok(Json(ChainProof {
-        chain: registered(&newest.state, &name)?.info(),
-        state_witness: newest.state.witness(&name).ok_or_else(problems::not_synced)?,
-        finality_certificate: newest.finality_certificate.clone(),
+        chain: registered(&height.state, name)?.info(),
+        state_witness: height.state.witness(name).ok_or_else(problems::not_synced)?,
+        reader_witness,
+        finality_certificate: height.finality_certificate.clone(),
     }))
 }
 
@@ -72,9 +96,9 @@ pub async fn voucher(
     };
     // It may have helped to finalize a block, and not been told. After a start it cannot know until
     // its next such vote, whose block is on top of the earlier ones.
-    let (state, consensus) = (api.state()?, api.validator.consensus());
+    let (state, consensus) = (api.validator.state(), api.validator.consensus());
     let (own, certified) = (of(&state), consensus.certified_height());
-    if certified == 0 {
+    if certified == 0 || !matches!(api.validator.status().mode, Mode::Voting | Mode::Behind) {
         return Err(problems::not_synced());
     }
     let later = consensus.certified_above(own.height);
@@ -86,7 +110,44 @@ pub async fn voucher(
     Ok(Json(of(&newest.state)))
 }
 
+#[derive(Deserialize)]
+pub struct Floor {
+    min_height: Option<u64>,
+}
+
+/// Holds a read until the state has reached `min_height`. A reader that has had a height proven
+/// current so gets current hints.
+pub async fn from_height(
+    State(api): State<Arc<Api>>,
+    Query(Floor { min_height }): Query<Floor>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if min_height > Some(api.validator.state().height()) {
+        let reached =
+            api.newest_that(QUORUM_TIME, |newest| Some(newest.header.height) >= min_height);
+        api.limits.waits.take(1)?.hold(reached).await?.ok_or_else(problems::not_synced)?;
+    }
+    Ok(next.run(request).await)
+}
+
 impl Api {
+    /// A final relay block that holds `nonce`.
+    async fn holding(&self, nonce: Digest) -> Option<(Arc<Finalized>, ReaderWitness)> {
+        let (validator, mut heights) = (self.validator.index(), pin!(self.heights()));
+        let (root, among_readers) = self.validator.until_proven(nonce).await;
+        loop {
+            let Some(height) = heights.next().await? else { continue };
+            if height.state.readers(validator) == Some(root) {
+                let among_validators = height.state.readers_branch(validator)?;
+                return Some((
+                    height,
+                    ReaderWitness { among_readers, validator, among_validators },
+                ));
+            }
+        }
+    }
+
     async fn newest_that(
         &self,
         limit: Duration,

@@ -149,8 +149,9 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
         std::future::ready(response)
     });
     let guard = from_fn_with_state(api.clone(), moved::guard);
+    let floor = from_fn_with_state(api.clone(), chain_proof::from_height);
     let site = Site { limits: api.limits.clone(), reads: api };
-    site.router(own, Document::openapi()).layer(guard).layer(stamp)
+    site.router(own, Document::openapi()).layer(guard).layer(floor).layer(stamp)
 }
 
 /// Serves the router that `started` gives. A start can wait for its disk for any time, and a

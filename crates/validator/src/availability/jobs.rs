@@ -42,7 +42,7 @@ impl JobRunner {
         let (validator_set, chunks) = (shared.validator_set.clone(), &shared.chunks);
         Ok(match job {
             AvailabilityJob::Hold { block, tick, until, new } => {
-                // A quorum's word on the height outweighs a clock that is far past relay time.
+                // A relay block with our nonce outweighs a clock that is far past relay time.
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
                 let held = match new {

@@ -16,14 +16,13 @@ use crate::{
     wire::{Message, Query},
 };
 use absence::Nonce;
-use freshness::Freshness;
 use jobs::ReadsDone;
 use lattice_protocol::{BlockId, Header, ValidatorIndex};
 use lookups::Lookups;
 use rebuilds::Rebuilds;
 use ruling_lookups::RulingLookups;
 use serving::RecordServer;
-use std::{net::IpAddr, sync::Arc};
+use std::net::IpAddr;
 
 /// What a client's read needs from peers.
 pub enum ReadsRequest {
@@ -37,8 +36,6 @@ pub struct Reads {
     pub lookups: Lookups,
     pub rebuilds: Rebuilds,
     pub server: RecordServer,
-    /// It reads clocks, so a test of the stages goes without.
-    pub freshness: Option<Arc<Freshness>>,
     ruling_lookups: RulingLookups,
     nonce: Nonce,
 }
@@ -50,7 +47,6 @@ impl Reads {
             lookups: Lookups::default(),
             rebuilds: Rebuilds::default(),
             server: RecordServer::default(),
-            freshness: None,
             ruling_lookups: RulingLookups::apart_from(nonce),
             nonce,
         }
@@ -82,19 +78,8 @@ impl Reads {
         self.rebuilds.on_tick(ctx);
     }
 
-    /// Asks peers how far the relay chain is, if that is due.
-    pub fn ask_around(&self, ctx: &mut Context) {
-        self.freshness.iter().for_each(|it| it.on_tick(ctx));
-    }
-
     pub fn on_message(&mut self, ctx: &mut Context, from: ValidatorIndex, message: Message) {
         match message {
-            Message::AskHeight { nonce } => {
-                self.freshness.iter().for_each(|it| it.on_ask(ctx, from, nonce))
-            }
-            Message::Height { nonce, height } => {
-                self.freshness.iter().for_each(|it| it.on_height(from, nonce, height))
-            }
             Message::Released { block, rebuild } => {
                 if let Some(fetch) = self.rebuilds.fetch_of(&block) {
                     fetch.on_released(from, rebuild);

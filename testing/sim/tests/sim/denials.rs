@@ -1,13 +1,11 @@
 //! A validator says "no", or anything else that can go stale, only of a state
-//! that a quorum has vouched for since the request came.
+//! that a relay block has shown current since the request came.
 
-use lattice_net::Lane;
 use lattice_protocol::{
     BlockId, ChainName, ChainUpdate, Header, Registration, SignedChainUpdate, SignedHeader,
-    SigningKey, decode, encode,
+    SigningKey, encode,
 };
 use lattice_sim::{Setup, World, fuzz::Server, simulate};
-use lattice_validator::wire::Message;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
@@ -144,9 +142,7 @@ fn a_true_no_is_given_and_a_hint_troubles_no_peer() {
         let (server, asks) = (Server::new(world).unwrap(), Arc::new(AtomicU64::new(0)));
         let counted = asks.clone();
         world.net().tap(move |_, lane, bytes| {
-            let is_ask =
-                matches!((lane, decode(bytes)), (Lane::Duty, Ok(Message::AskHeight { .. })));
-            counted.fetch_add(is_ask.into(), Relaxed);
+            counted.fetch_add(crate::lag::is_question(lane, bytes).into(), Relaxed);
         });
         let far = format!("/v1/chains/{}/final/9", world.producers[0].chain.name);
         assert_eq!(status(world, &server, &format!("{far}?hint=true")).await, 404);
@@ -184,9 +180,9 @@ fn a_validator_on_an_empty_disk_denies_no_relay_block() {
     .unwrap();
 }
 
-/// Each post to a gateway waits for one such question, and needs the one before it.
+/// A validator's reads are so answered, but a gateway's posts are not: they go by vouchers.
 #[test]
-fn questions_in_a_row_do_not_each_wait_for_a_tick() {
+fn questions_in_a_row_each_take_a_relay_block_and_do_not_wait_for_an_idle_one() {
     simulate(&Setup::new(1, 4), async |world| {
         world.run_heights(5).await;
         let (handle, count) = (world.handle(0).unwrap(), std::cell::Cell::new(0));
@@ -196,8 +192,80 @@ fn questions_in_a_row_do_not_each_wait_for_a_tick() {
                 count.set(count.get() + 1);
             }
         };
-        futures::future::select(std::pin::pin!(reader), std::pin::pin!(world.run_for(3000))).await;
-        assert!(count.get() > 40, "{} answers in 30 ticks", count.get());
+        let (before, pace_ms) =
+            (handle.state().height(), world.validator_set().params().block_time_ms);
+        futures::future::select(std::pin::pin!(reader), std::pin::pin!(world.run_for(6000))).await;
+        let heights = handle.state().height() - before;
+        assert!(
+            heights > 6 && count.get() * 2 >= heights,
+            "{count:?} in {heights} at {pace_ms} ms"
+        );
+    })
+    .unwrap();
+}
+
+async fn json<T: serde::de::DeserializeOwned>(world: &mut World, server: &Server, path: &str) -> T {
+    let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
+    for _ in 0..30 {
+        let answer = server.ask(world, request.clone().into(), u64::MAX).await.unwrap();
+        if answer.starts_with("HTTP/1.1 200") {
+            return serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+        }
+    }
+    panic!("no answer to {path}");
+}
+
+#[test]
+fn a_proof_holds_its_readers_nonce_and_a_voucher_names_the_same_chain() {
+    simulate(&Setup::new(2, 4), async |world| {
+        world.run_heights(3).await;
+        let (server, nonce) = (Server::new(world).unwrap(), lattice_protocol::Digest([7; 32]));
+        let chain = format!("/v1/chains/{}", world.producers[0].chain.name);
+        let before = world.handle(1).unwrap().state().height();
+        let proof: lattice_protocol::ChainProof =
+            json(world, &server, &format!("{chain}/proof?nonce={nonce}")).await;
+        assert!(proof.verify(world.validator_set()).is_ok() && proof.height() > before);
+        assert!(proof.holds(nonce) && !proof.holds(lattice_protocol::Digest::ZERO));
+        let voucher: serde_json::Value = json(world, &server, &format!("{chain}/voucher")).await;
+        assert_eq!(voucher["chain"], proof.chain.digest().to_string());
+        let from = |height| format!("{chain}?hint=true&min_height={height}");
+        assert_eq!(status(world, &server, &from(proof.height())).await, 200);
+        assert_eq!(status(world, &server, &from(1 << 40)).await, 503);
+    })
+    .unwrap();
+}
+
+/// Validator 0 votes for every block, and is not told that any is final.
+#[test]
+fn a_validator_vouches_for_no_chain_that_it_has_helped_to_change() {
+    use lattice_consensus::wire::{About, EngineMessage, Kind};
+    simulate(&Setup::new(1, 4), async |world| {
+        world.run_heights(3).await;
+        let server = Server::new(world).unwrap();
+        world.net().surrender(|packet| {
+            let (Some(EngineMessage::Vote { vote: sent, .. })
+            | Some(EngineMessage::Certificate(sent))) = EngineMessage::decode(&packet.bytes)
+                .filter(|_| packet.lane == lattice_net::Lane::Engine)
+            else {
+                return lattice_sim::Fate::Deliver;
+            };
+            let is_news = About::read(&sent).is_some_and(|about| about.kind == Kind::Finalize);
+            if is_news && packet.to == 0 {
+                lattice_sim::Fate::Lose
+            } else {
+                lattice_sim::Fate::Deliver
+            }
+        });
+        register(world, "new").await;
+        world.run_for(200).await;
+        assert!(world.handle(0).unwrap().state().chain(&"new".parse().unwrap()).is_none());
+        let old = format!("/v1/chains/{}/voucher", world.producers[0].chain.name);
+        assert_eq!(status(world, &server, &old).await, 200);
+        let request =
+            "GET /v1/chains/new/voucher HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n";
+        let answer = server.ask(world, request.into(), u64::MAX).await.unwrap();
+        assert!(!answer.contains(r#""chain":null"#), "{answer}");
+        world.net().surrender(|_| lattice_sim::Fate::Deliver);
     })
     .unwrap();
 }

@@ -1,12 +1,10 @@
 //! A validator answers from its state only while that is current, whatever its clock says.
 
 use lattice_net::Lane;
-use lattice_protocol::{decode, encode};
-use lattice_sim::{Fate, Packet, Setup, World, fuzz::Server, simulate};
-use lattice_validator::wire::Message;
+use lattice_sim::{Fate, Setup, World, fuzz::Server, simulate};
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
@@ -123,15 +121,10 @@ fn a_forward_step_of_hours_holds_up_no_block() {
 fn a_validator_names_no_height_between_its_restart_and_its_next_vote() {
     simulate(&Setup::new(4, 4), async |world| {
         world.run_heights(3).await;
-        let (named, heights) = std::sync::mpsc::channel();
         let is_stalled = Arc::new(AtomicBool::new(true));
         let stalled = is_stalled.clone();
-        world.net().surrender(move |packet| match (packet.lane, decode(&packet.bytes)) {
-            (Lane::Duty, Ok(Message::Height { height, .. })) if packet.from == 0 => {
-                named.send(height).unwrap();
-                Fate::Deliver
-            }
-            (Lane::Log, _) if stalled.load(Relaxed) => Fate::Lose,
+        world.net().surrender(move |packet| match packet.lane {
+            Lane::Log if stalled.load(Relaxed) => Fate::Lose,
             _ => Fate::Deliver,
         });
         world.run_for(5000).await;
@@ -139,10 +132,8 @@ fn a_validator_names_no_height_between_its_restart_and_its_next_vote() {
         world.machine(0).start();
         for is_answered in [false, true] {
             world.run_for(10_000).await;
-            let bytes = encode(&Message::AskHeight { nonce: 1 }).into();
-            assert!(world.net().inject(Packet { from: 1, to: 0, lane: Lane::Duty, bytes }));
-            world.run_for(100).await;
-            assert_eq!(heights.try_iter().count() > 0, is_answered);
+            let server = Server::new(world).unwrap();
+            assert_eq!(status(world, &server, "/v1/chains/any/voucher").await == 200, is_answered);
             is_stalled.store(false, Relaxed);
         }
     })
@@ -174,13 +165,14 @@ fn starved_validators_do_not_all_keep_asking_each_other_while_the_relay_chain_is
     const SIZE: u16 = 49;
     let (mut questions, mut heights) = (0, 0);
     simulate(&Setup { quick: true, ..Setup::new(6, SIZE) }, async |world| {
-        let asked = |world: &World| {
-            let flows = world.net().traffic().flows.into_values();
-            flows.filter(|flow| flow.kind == "AskHeight").map(|flow| flow.messages).sum::<u64>()
-        };
+        let sent = Arc::new(AtomicU64::new(0));
+        let counted = sent.clone();
+        world.net().tap(move |_, lane, bytes| {
+            counted.fetch_add(crate::lag::is_question(lane, bytes).into(), Relaxed);
+        });
         world.run_heights(3).await;
         world.run_for(10_000).await;
-        let before = (asked(world), world.handle(0).unwrap().state().height());
+        let before = (sent.load(Relaxed), world.handle(0).unwrap().state().height());
         (0..SIZE).for_each(|validator| world.machine(validator).set_sync_ms(1500));
         for _ in 0..30 {
             (0..SIZE).for_each(|validator| world.machine(validator).pause());
@@ -188,7 +180,8 @@ fn starved_validators_do_not_all_keep_asking_each_other_while_the_relay_chain_is
             (0..SIZE).for_each(|validator| world.machine(validator).resume());
             world.run_for(1800).await;
         }
-        questions = (asked(world) - before.0) / u64::from(SIZE * (SIZE - 1));
+        // In rounds of one message from everybody to everybody.
+        questions = (sent.load(Relaxed) - before.0) / u64::from(SIZE * (SIZE - 1));
         heights = world.handle(0).unwrap().state().height() - before.1;
         (0..SIZE).for_each(|validator| world.machine(validator).set_sync_ms(3));
     })

@@ -1,8 +1,9 @@
 //! A validator that finds itself, or the relay chain, behind its clock.
 
 use futures::FutureExt;
+use lattice_consensus::wire::ConsensusMessage;
 use lattice_net::Lane;
-use lattice_protocol::decode;
+use lattice_protocol::{Entry, decode};
 use lattice_sim::{Fate, Packet, Setup, World, simulate};
 use lattice_validator::{Declined, HandIn, Limit, wire::Message};
 use parking_lot::Mutex;
@@ -28,7 +29,7 @@ fn no_block_is_taken_while_the_relay_chain_stands_still() {
     .unwrap();
 }
 
-/// It may have slept, and no quorum tells it otherwise.
+/// It may have slept, and no relay block tells it otherwise.
 #[test]
 fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
     simulate(&Setup::new(2, 4), async |world| {
@@ -39,7 +40,7 @@ fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
         world.net().surrender(move |packet| {
             let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
             seen.lock().extend(is_vote.then_some(packet.from));
-            if is_height(packet) { Fate::Lose } else { Fate::Deliver }
+            if may_answer(packet) { Fate::Lose } else { Fate::Deliver }
         });
         let truth = world.producers[0].make(world.producers[0].tip(), None);
         world.producers[0].hand_in_to(&truth, vec![0, 1]);
@@ -50,15 +51,29 @@ fn a_holder_signs_for_no_chunk_while_relay_time_is_hours_behind_its_clock() {
     .unwrap();
 }
 
-fn is_height(packet: &Packet) -> bool {
-    packet.lane == Lane::Duty && matches!(decode(&packet.bytes), Ok(Message::Height { .. }))
+/// Whether it takes a root of readers to a leader.
+pub fn is_question(lane: Lane, bytes: &[u8]) -> bool {
+    let Some(ConsensusMessage::Entries(all)) = ConsensusMessage::decode(bytes) else {
+        return false;
+    };
+    lane == Lane::Log && all.iter().any(|entry| matches!(entry, Entry::Readers(_)))
 }
 
-/// Steps validator 3's clock two hours ahead, and says who then signs for a block. Validator 3 gets
-/// the `delayed` packets after the step, and new answers about the height only from `heard`.
+/// Validator 3's questions reach the relay chain by other leaders, or in its own blocks.
+fn may_answer(packet: &Packet) -> bool {
+    let own_block = matches!(
+        ConsensusMessage::decode(&packet.bytes),
+        Some(ConsensusMessage::Block(_) | ConsensusMessage::Piece { .. })
+    );
+    packet.from == 3
+        && (packet.lane == Lane::Log && own_block || is_question(packet.lane, &packet.bytes))
+}
+
+/// Steps validator 3's clock two hours ahead, and says who then signs for a block. The `delayed`
+/// packets arrive after the step. Its new questions arrive only if they `are_heard`.
 async fn signers_after_a_step(
     world: &mut World,
-    heard: &'static [u16],
+    are_heard: bool,
     delayed: Vec<Packet>,
 ) -> BTreeSet<u16> {
     world.machine(3).set_skew_ms(2 * 3_600_000);
@@ -67,7 +82,7 @@ async fn signers_after_a_step(
     world.net().surrender(move |packet| {
         let is_vote = matches!(decode(&packet.bytes), Ok(Message::AvailabilityVote(_)));
         seen.lock().extend(is_vote.then_some(packet.from));
-        if is_height(packet) && !heard.contains(&packet.from) { Fate::Lose } else { Fate::Deliver }
+        if may_answer(packet) && !are_heard { Fate::Lose } else { Fate::Deliver }
     });
     delayed.into_iter().for_each(|packet| assert!(world.net().inject(packet)));
     // Long enough to ask again, and to hear the answers.
@@ -79,14 +94,18 @@ async fn signers_after_a_step(
     signers.lock().clone()
 }
 
-/// With two peers it has a quorum, which shows that nothing else keeps it from signing.
+/// It signs once its own question is answered, which shows that nothing else keeps it from that.
 #[test]
-fn a_holder_signs_for_no_chunk_on_one_peers_word_after_a_step() {
-    for (heard, signers) in [(&[0][..], 0..3), (&[0, 1], 0..4)] {
+fn a_holder_signs_for_no_chunk_on_others_answers_after_a_step() {
+    for (heard, signers) in [(false, 0..3), (true, 0..4)] {
         simulate(&Setup::new(2, 4), async |world| {
             world.run_heights(1).await;
+            let peer = world.handle(0).unwrap();
+            let mut question = pin!(peer.until_current());
+            assert!((&mut question).now_or_never().is_none());
             let signed = signers_after_a_step(world, heard, Vec::new()).await;
             assert_eq!(signed, signers.clone().collect());
+            assert!(question.now_or_never().is_some());
         })
         .unwrap();
     }
@@ -100,16 +119,19 @@ fn a_holder_signs_for_no_chunk_on_answers_from_before_a_step() {
         let answers = Arc::new(Mutex::new(Vec::new()));
         let kept = answers.clone();
         world.net().surrender(move |packet| {
-            if packet.to == 3 && is_height(packet) {
-                kept.lock().push(packet.clone());
+            if may_answer(packet) {
+                kept.lock().extend(is_question(packet.lane, &packet.bytes).then(|| packet.clone()));
                 return Fate::Lose;
             }
             Fate::Deliver
         });
-        assert!(world.handle(3).unwrap().until_current().now_or_never().is_none());
-        world.expect("all peers answer", 5000, |_| answers.lock().len() >= 3).await;
+        let handle = world.handle(3).unwrap();
+        let mut question = pin!(handle.until_current());
+        assert!((&mut question).now_or_never().is_none());
+        world.expect("leaders are sent it", 5000, |_| answers.lock().len() >= 3).await;
         let delayed = answers.lock().clone();
-        assert_eq!(signers_after_a_step(world, &[], delayed).await, [0, 1, 2].into());
+        assert_eq!(signers_after_a_step(world, false, delayed).await, [0, 1, 2].into());
+        assert!(question.now_or_never().is_some(), "the old question was answered");
     })
     .unwrap();
 }

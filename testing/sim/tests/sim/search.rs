@@ -115,7 +115,7 @@ fn a_search_is_the_same_on_any_number_of_cores() {
 /// The kinds that some step's plain way needs. Every other kind is a hint.
 const NEEDED: &str = "Vote Certificate Resolver Hello Shown Entries Piece WantBlock WantFinals \
     Finals WantSnapshot Snapshot ChunkDelivery AskAvailabilityVote AvailabilityVote Backing Share \
-    Assignments Approvals Calls Want Chunk Lookup Found AskPages Pages AskHeight Height \
+    Assignments Approvals Calls Want Chunk Lookup Found AskPages Pages \
     AskExpired Expired WantTime Time Intent Intents Wants Chunks Attest";
 
 #[test]
