@@ -20,3 +20,5 @@ Three tests in `freshness/tests.rs` hold each of the rules. On real processes th
 If its question is lost, it and its readers wait twice as long for the next, and four times as long if liars made up the quorum that answered.
 
 **Not chosen.** A pause that grows with the network's size would also hold back the one question that makes a validator current after an outage.
+
+**Since then** the questions go [to leaders only](current-reads.md), and the sparing is gone.

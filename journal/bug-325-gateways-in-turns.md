@@ -11,6 +11,8 @@ That guessed at company, and each guess had a hole: the first use of the key els
 | Sign at once, and confirm beside the delivery | It adds nothing to the wait. But a block that has left cannot be called "not taken", so a failed look could only give 500. |
 | **Every post confirms, except within a burst** | Chosen. It removes the guess. A burst is a post within a second of the last, whose block is not seen included. |
 
+[The look was then made cheap](current-reads.md#a-gateways-posts), and is made ahead for a regular post.
+
 What is left is a race: within one second a block must be taken here, included, and given an included child elsewhere, while the gateway hears nothing of it. The later sibling then ends `refused`. `current=true` closes that too, at one round for each post.
 
 **The tests.** `testing/promises/cases.py in_turns` had 21 of 200 refused before the first fix. The four tests that [were given `current=true`](changed-tests.md#with-bug-180) are back in their first form. `an_old_tip_takes_no_post_behind_a_queued_block` is new.

@@ -18,6 +18,7 @@ use lattice_http::{
     wire::Voucher,
 };
 use lattice_protocol::{ChainName, ChainProof, Digest, ReaderWitness};
+use lattice_relay::State as RelayState;
 use serde::Deserialize;
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -90,7 +91,7 @@ pub async fn voucher(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
 ) -> Result<Json<Voucher>, Problem> {
-    let of = |state: &lattice_relay::State| Voucher {
+    let of = |state: &RelayState| Voucher {
         height: state.height(),
         chain: state.chain(&name).map(|chain| chain.info().digest()),
     };
@@ -101,13 +102,21 @@ pub async fn voucher(
     if certified == 0 || !matches!(api.validator.status().mode, Mode::Voting | Mode::Behind) {
         return Err(problems::not_synced());
     }
-    let later = consensus.certified_above(own.height);
-    if later.is_some_and(|states| states.iter().all(|state| of(state).chain == own.chain)) {
-        return Ok(Json(own));
-    }
-    let newest = api.newest_that(QUORUM_TIME, |newest| newest.header.height >= certified);
-    let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
-    Ok(Json(of(&newest.state)))
+    // Once the epoch has closed, another may change the chain.
+    let is_same =
+        |later: &Arc<RelayState>| of(later).chain == own.chain && later.moved_to().is_none();
+    let state = match consensus.certified_above(own.height) {
+        Some(later) if later.iter().all(is_same) => state,
+        _ => {
+            let newest = api.newest_that(QUORUM_TIME, |newest| newest.header.height >= certified);
+            let newest = api.limits.waits.take(1)?.hold(newest).await?;
+            newest.ok_or_else(problems::not_synced)?.state.clone()
+        }
+    };
+    // A chain that is on its way from the last epoch is not absent.
+    let is_sure =
+        state.moved_to().is_none() && (state.is_settled() || state.chain(&name).is_some());
+    is_sure.then(|| Json(of(&state))).ok_or_else(super::moved::away)
 }
 
 #[derive(Deserialize)]

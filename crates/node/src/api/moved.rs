@@ -45,7 +45,7 @@ fn life(path: &str) -> Life {
     }
 }
 
-fn away() -> Problem {
+pub(super) fn away() -> Problem {
     Code::Unavailable.because("chains are still on their way from the last epoch; see /v1/change")
 }
 
