@@ -111,9 +111,9 @@ class Site:
         insist(port, "/healthz")
         return pid, port
 
-    def post(self) -> str:
+    def post(self, options: str = "") -> str:
         bundle = random.randbytes(round(2 ** random.uniform(8, 17)))
-        status = json.loads(insist(self.port, f"/v1/chains/a/blocks?parent={self.ids[-1]}", bundle))
+        status = json.loads(insist(self.port, f"/v1/chains/a/blocks?parent={self.ids[-1]}{options}", bundle))
         assert int.from_bytes(bytes.fromhex(status["head"]), "little") == status["number"] == len(self.ids), status
         self.ids.append(status["id"])
         return self.ids[-1]
@@ -136,6 +136,18 @@ class Site:
 
     def posts(self) -> None:
         print(json.dumps({"posts": self.produce(10)}), flush=True)
+
+    def current(self) -> None:
+        """One at a time: a post that must have a look of its own, and a read that must show its block as final."""
+        posts, reads = [], []
+        for _ in range(8):
+            sent = time.monotonic()
+            block = self.post("&current=true")
+            posts.append(time.monotonic() - sent)
+            proven = self.prove(block)
+            assert json.loads(insist(self.port, "/v1/chains/a"))["final"]["id"] == block
+            reads.append(time.monotonic() - proven)
+        print(json.dumps({"current": {"post_ms": spread_ms(posts), "tip_ms": spread_ms(reads)}}), flush=True)
 
     def idle(self) -> None:
         gateways = [self.gateway() for _ in range(10)]
@@ -166,7 +178,7 @@ class Site:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("figures", nargs="+", choices=["posts", "readers", "idle"])
+    parser.add_argument("figures", nargs="+", choices=["posts", "current", "readers", "idle"])
     parser.add_argument("--lattice", default="target/release/lattice")
     parser.add_argument("--validators", type=int, default=16)
     parser.add_argument("--seconds", type=int, default=15)
