@@ -44,3 +44,14 @@ Handing the block in beside the look would cost nothing at all, but a block that
 | a gateway, with vouchers and the look ahead | 1.49, 1.78 | 0.00, 0.12 |
 
 The two parts were not switched apart. But a chain's first post has no look ahead, and those are the 0.12 s.
+
+**Among 600 on one machine** of 32 cores, with the validators' data in memory and two cores kept for the gateway (`measure.py --apart`). Each cell has the range of three runs.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| a post, at ten a second for 8 s, all of which were taken | 4 to 6 | 39 to 58 |
+| such a block's wait | 2,628 to 3,913 | 3,231 to 4,996 |
+| a post with `current=true`, of eight | 40 to 49 | 55 to 66 |
+| a read of the tip at the gateway, by a nonce, of eight | 748 to 772 | 769 to 794 |
+
+The [2.7 posts a second](gateway-follows-proofs.md#measured) of before were measured without that separation. Posts in a row needed no look then either, so the ten a second are no gain of this change. They bear out the guess that the gateway had waited for cores and a disk.
