@@ -12,7 +12,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, SignedHeader};
+use lattice_protocol::{BlockId, Proof, SignedHeader};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -64,7 +64,9 @@ impl Gateway {
         let header = &status.header;
         if self.ledger.borrow().has_passed(header) {
             let number = header.number.min(self.ledger.borrow().final_number());
-            let proof = self.due_proof(number).await.ok();
+            // In a later epoch the final block may be its parent's twin, so only its own number tells.
+            let tells = |proof: &Proof| proof.links.is_empty() || number == header.number;
+            let proof = self.due_proof(number).await.ok().filter(tells);
             return Ok(match proof.and_then(|proof| against_final(header, proof)) {
                 Some(Ok(proof)) => BlockStatus::ruled(&proof),
                 Some(Err(why)) => own_end(header, &why),
