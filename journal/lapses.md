@@ -57,9 +57,16 @@ Each row keeps the changes above it, and the two of the second row were not meas
 
 **Worst-case prices of fuel.** A trial has no clock, so they still bound it. At the cap, the slowest fuel that we know takes 16 minutes. Without the price for chased loads, a spike measured up to four times that.
 
+**Slices.** They let a short block pause a long one, and overtime give way at once.
+
 **No suspension beyond the trial,** apart from a wait that doubles with lapses in a row, which bounds the list of lapsed blocks.
+
+## The benchmark
+
+We first took our own machine for the reference core. But that is [defined by the work program](honest-drills.md#fixed-work), and this Xeon is slower. A block of 1,000 ms of that work counted as 1,650 to 1,760 ms, where backers decline it at about 1,780.
+So the toy's rounds were set so that this machine's slowness, about 1.9, is what it shows on the compiled work program. Over 400 runs on the busy machine, the benchmark lay between 0.86 and 1.32 times its median, and interpreted work and Keccak spread as much or more.
 
 ## Not measured
 
-The benchmark was calibrated on one Zen 5, where 30,000 rounds took 0.61 to 0.77 ms. It stays in the cache, so it does not see neighbours that thrash memory. Those have slowed runs by up to 1.9 times, which a backer would decline.
+The benchmark was calibrated on that one processor. It stays in the cache, so it does not see neighbours that thrash memory. Those have slowed runs by up to 1.9 times, which a backer would decline.
 No lapse has been played on more than 58 validators.

@@ -15,10 +15,11 @@ use std::{
 /// is not the block's doing. But rules that no machine can compile must still run out of time.
 const INTERPRETER_FACTOR: u32 = 16;
 
-/// Interpreting suffers more than most work from a core that is shared, and so errs on the safe side.
-const BENCHMARK_ROUNDS: u32 = 45_000;
-/// What they take on the reference core.
-const REFERENCE_TIME: Duration = Duration::from_micros(1000);
+/// The toy is interpreted for so many rounds.
+const BENCHMARK_ROUNDS: u32 = 72_000;
+/// What they take on the reference core, which does 4,000 steps of `chains/work` in a millisecond.
+/// `journal/lapses.md` says how one was derived from the other.
+const REFERENCE_TIME: Duration = Duration::from_millis(1);
 /// A machine's speed changes with its neighbours and its heat.
 const BENCHMARK_LIFE: Duration = Duration::from_secs(1);
 

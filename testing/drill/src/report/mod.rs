@@ -90,6 +90,9 @@ pub struct Blocks {
     pub executed_again: usize,
     pub included: usize,
     pub orphaned: usize,
+    pub lapsed: usize,
+    /// Of those and their descendants, how many a trial has judged.
+    pub tried: usize,
 }
 
 #[derive(Clone, Debug, Serialize)]

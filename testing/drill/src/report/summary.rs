@@ -133,8 +133,13 @@ impl Report {
             self.checks_per_block.mean, self.checks_per_block.max, self.approvals_per_block.mean
         );
         let invalid = format!(
-            "{} included, {} final, the last ended after {} s; {} orphaned",
-            blocks.invalid_included, blocks.invalid_final, disputes.invalid_max_s, blocks.orphaned
+            "{} included, {} final, the last ended after {} s; {} orphaned, {} lapsed, {} tried",
+            blocks.invalid_included,
+            blocks.invalid_final,
+            disputes.invalid_max_s,
+            blocks.orphaned,
+            blocks.lapsed,
+            blocks.tried
         );
         let outcomes = format!(
             "{} opened: {} valid, {} invalid, {} moot, {} unfinished",

@@ -1,5 +1,5 @@
-//! Hostile chains keep the memory for runs full of slow, valid blocks. Each quick check then evicts a
-//! slow run. No one chain may lose every time, or its checks never end.
+//! Hostile chains keep the memory for runs full of valid blocks that overrun their time. No other
+//! chain may be kept out of it, or its checks never end.
 
 use crate::hoard::Hoard;
 use crate::play::{Times, add_chains, add_hostile_chains, load, play, setting, with_liars};
