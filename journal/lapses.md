@@ -64,7 +64,8 @@ Each row keeps the changes above it, and the two of the second row were not meas
 ## The benchmark
 
 We first took our own machine for the reference core. But that is [defined by the work program](honest-drills.md#fixed-work), and this Xeon is slower. A block of 1,000 ms of that work counted as 1,650 to 1,760 ms, where backers decline it at about 1,780.
-So the toy's rounds were set so that this machine's slowness, about 1.9, is what it shows on the compiled work program. Over 400 runs on the busy machine, the benchmark lay between 0.86 and 1.32 times its median, and interpreted work and Keccak spread as much or more.
+So the toy's rounds were set so that this machine's slowness, about 1.9, is what it shows on the compiled work program. That block then counted as 1,150 to 1,240 ms, at a higher load.
+The machine was never idle, so some of the 1.9 may be its neighbours. The benchmark is then too lenient on idle cores, which favours the block. Over 400 runs on the busy machine, the benchmark lay between 0.86 and 1.32 times its median, and interpreted work and Keccak spread as much or more.
 
 ## Not measured
 
