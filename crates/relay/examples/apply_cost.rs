@@ -59,6 +59,7 @@ fn main() {
     measure(&mut net, "empty, 60 blocks waiting", &[]);
     let snapshot_bytes = encode(&net.state).len();
     let certificates: Vec<_> = (0..60).map(|serial| net.certificate(serial)).collect();
+    measure(&mut net.clone(), "one certificate", &certificates[..1]);
     measure(&mut net, "certificates", &certificates);
     println!("\nA snapshot with 60 blocks waiting has {snapshot_bytes} bytes.");
 }
