@@ -11,7 +11,10 @@ use crate::{
     disputes::voting::Voter, harness::Harness, jobs::Job, scheduler::Share, wire::Message,
 };
 use lattice_policy::{assignment, participation};
-use lattice_protocol::{Approval, Assignment, Entry, Level, TicketSecret, ValidatorIndex, Verdict};
+use lattice_protocol::{
+    Approval, Assignment, Backing, Entry, Header, Level, Signed, TicketSecret, ValidatorIndex,
+    Verdict,
+};
 use lattice_relay::testing::{Net, chain};
 use std::sync::LazyLock;
 
@@ -217,6 +220,25 @@ fn no_secret_leaves_before_the_beacon_and_no_approval_for_another_block() {
     assert_eq!(told(&mut h, &mut Assignments::default()), NOBODY);
     let signs = serials.map(|at| h.ctx.signer.approval(&recorded, &h.net.draw_of(at)).is_some());
     assert_eq!(signs, [true, false]);
+}
+
+#[test]
+fn a_check_is_given_the_time_that_its_header_states_and_lying_backers_cannot_make_it_endless() {
+    let h = Harness::new(4);
+    let check_ms = |cpu_ms, cost_ms| {
+        let mut net = h.net.clone();
+        let mut candidate =
+            net.candidate(Header { cpu_ms, bundle_bytes: 1_000_000, ..net.header(&chain(0), 0) });
+        for backing in &mut candidate.backings {
+            let body = Backing { cost_ms, ..backing.body.clone() };
+            *backing = Signed::new(&net.validator_set, &net.identity(body.validator), body);
+        }
+        net.step(&[Entry::Candidate(Box::new(candidate))]);
+        (check_ms(&h.ctx, &net.block(0)), u64::from(net.block(0).cpu_ms))
+    };
+    assert_eq!([check_ms(Some(3), 0).0, check_ms(None, 2).0], [603, 602]);
+    let (inflated_ms, allowed_ms) = check_ms(None, u32::MAX);
+    assert_eq!(inflated_ms, 600 + allowed_ms);
 }
 
 /// Whoever has seen all secrets knows every tranche, and can silence the validators in that order.
