@@ -2,6 +2,7 @@
 round: 1
 topic: "Approval and disputes"
 summary: "Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures."
+since: "**Replaced** by [summed-approvals](summed-approvals.md)."
 ---
 
 # Tickets and approvals made of hashes
