@@ -29,8 +29,8 @@ def stored_blocks(net: Net, count: int) -> list[str]:
     net.register("a", "--burst", 1, interval_ms=3_600_000)
     gateway, blocks = net.gateway("a"), ["00" * 32]
     for number in range(count + 1):
-        # A large final block would keep `chunks_missing` above 0 by itself.
-        block = post(net, net.rng.randbytes(200_000 if number else 5), blocks[-1], "" if number else "&wait=final")
+        # A large final block would keep `chunks_missing` above 0 by itself. The others share the chain's credit.
+        block = post(net, net.rng.randbytes(200_000 if number else 5), blocks[-1], "&cpu_ms=250" if number else "&wait=final")
         assert block
         blocks.append(block)
     until = net.now() + 30

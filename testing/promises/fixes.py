@@ -63,7 +63,7 @@ def ageing(net, hurry_first=False):
             old_files = sum(path.exists() for path in files[server])
             net.add("usage", at=server.name, chunks=chunk_bytes(server), peak=peak, old_files=old_files, small=len(net.saved) - saved)
 
-    # Beside its retention a chunk waits for up to four periods. They take minutes of a real day, so here they must pass quickly.
+    # Beside its retention a chunk waits for some ticks, of under four periods. They take minutes of a real day, so here they must pass quickly.
     if hurry_first:
         hurry(net)
     sleep(deadline - net.now())
@@ -379,7 +379,7 @@ def replacements(net):
 
 
 def starts(net):
-    """Restarts and old disks end one disk epoch after another while blocks are being saved, beside a silent holder (bugs 66, 67, 80 and 90)."""
+    """Restarts and old disks follow one another while blocks are being saved, beside a silent holder (bugs 66, 67, 80 and 90)."""
     net.found({6: ["withhold-chunks"]})
     producers, v = load(net), net.honest
     watch_everything(net)

@@ -3,7 +3,7 @@
 use crate::network::{Network, Request};
 use axum::response::IntoResponse;
 use lattice_client::{Client, Code, Draft, Problem, Undelivered};
-use lattice_protocol::{Seed, SignedHeader, SigningKey};
+use lattice_protocol::{MAX_BUNDLE_BYTES, Seed, SignedHeader, SigningKey};
 use std::{future::pending, time::Duration};
 use tokio::time::timeout;
 
@@ -79,7 +79,8 @@ async fn only_what_is_wrong_with_the_block_itself_is_refused_here() {
     let stranger = SigningKey::new(&Seed([2; 32]));
     let signed = SignedHeader::new(&network.validator_set, &stranger, good.header.body.clone());
     let header = SignedHeader { signature: signed.signature, ..good.header.clone() };
-    for bad in [Draft { header, ..good.clone() }, network.draft(network.info.included, 6 << 20)] {
+    let too_large = network.draft(network.info.included, MAX_BUNDLE_BYTES as usize + 1);
+    for bad in [Draft { header, ..good.clone() }, too_large] {
         assert!(matches!(ending(&client, &bad).await, Some(Undelivered::Refused(_))));
     }
     let mixed_up = Draft { bundle: "another".into(), ..good };
