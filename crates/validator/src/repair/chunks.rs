@@ -152,6 +152,11 @@ impl Repair {
         if ctx.disk.chunks.contains(&block.id) {
             return;
         }
+        // A new disk that replays the relay chain leaves these to the pages, for which it gets help.
+        if !ctx.synced() && !(ctx.disk.is_intact)() {
+            self.floor = None;
+            return;
+        }
         if self.gaps.len() >= MOST_GAPS {
             return ctx.meters.dropped("repair_full");
         }
