@@ -60,6 +60,21 @@ An operator who then wiped the next disk could lose it. So on a disk that is kno
 - After a restart, held records that had not been tried yet were called unsure as soon as the old votes had lapsed. With short ticks an unnoticed old disk was then done before its first try. They now count as missing for 30 s more.
 - Which held records a new disk may have signed for was first cut off by page. A page can stay open for minutes, so a producer with one liar kept repair from ending. It is now cut off by tick.
 - Denials first counted only once the record's own tick had lapsed. Each invention then cost every validator six tries. Only the asker's own old votes matter.
+- A renewed vote moved its chunk's deadline. A restart then took that for a saving without a record, and the block got a second day. The deadline now stays, since the floor's 40 minutes cover such votes.
+- A backer gave up a block as soon as its certificate had lapsed. One that had been paused never got to ask for new votes.
+
+## What was measured
+
+Each figure is from one run, on a machine that others were loading.
+
+| what | how | result |
+|---|---|---|
+| From a start until `chunks_missing` is 0 | Four processes, debug build, 22 and then 2,549 blocks of 2 kB | After a kill 34.6 and 36.0 s. After a wipe 36.1 and 36.9 s. |
+| Repair with honest helpers | Simulated: 31 validators, 1,000 bundles that count as 5 MiB | 0.95 blocks a second for each validator. A day in 30 minutes among 600 needs 0.8. |
+| The same with a greedy third | The same | 0.30. A day in 150 minutes needs 0.16. |
+| Other blocks while peers help | Simulated: eight blocks in a row | 17.1 s before, and 16.0 s during it |
+
+No start was timed with a full day stored, and no repair among 600. The rate is only assumed to grow with the helpers.
 
 ## What is left
 

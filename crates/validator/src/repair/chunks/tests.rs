@@ -7,7 +7,7 @@ use crate::{
     wire::Message,
 };
 use lattice_protocol::{Digest, VOTE_TICKS, ValidatorIndex};
-use lattice_relay::{Page, PageLink};
+use lattice_relay::{Page, PageLink, testing::chain};
 
 fn block(number: u64) -> BlockId {
     BlockId(Digest::of("block", &number).0)
@@ -367,4 +367,18 @@ fn repair_keeps_up_with_the_full_load() {
 fn at_full_load_the_status_shows_how_much_is_missing() {
     let progress = after_ten_minutes_of_full_load();
     assert_eq!(progress.missing, PAGES * 128 - progress.restored);
+}
+
+/// Bug 460.
+#[test]
+fn a_new_disk_that_replays_the_relay_chain_wants_help_for_its_blocks() {
+    let mut rig = Rig::new(false, Vec::new());
+    let block = rig.h.block(&chain(0), 100);
+    rig.h.include(&block);
+    rig.h.facts().mode = lattice_consensus::Mode::Fenced;
+    rig.repair.on_included(&rig.h.ctx, rig.h.ctx.state.pending_block(&block.id).unwrap());
+    assert!(rig.repair.gaps.is_empty(), "it is left to the page of its ruling");
+    rig.h.facts().mode = lattice_consensus::Mode::Voting;
+    rig.pass(0);
+    assert!(rig.repair.gaps.contains_key(&block.id), "it counts if it is still pending");
 }
