@@ -13,8 +13,9 @@ FAILED = ("refused", "invalid", "orphaned", "expired", "dropped")
 class Producer:
     """An honest team, which does as api.md says. Each piece of work is due once, and is done when a block of it is final."""
 
-    def __init__(self, net, chain, gap_s=0.7, sizes=(10, 20000), options=(), interval_ms=200, most_work=40):
-        net.register(chain, *options, interval_ms=interval_ms)
+    def __init__(self, net, chain, gap_s=0.7, sizes=(10, 20000), options=(), interval_ms=200, most_work=40, module=None, query=""):
+        net.register(chain, *options, module=module, interval_ms=interval_ms)
+        self.query = query  # More parameters for each post.
         self.net, self.chain, self.gap_s, self.sizes, self.most_work = net, chain, gap_s, sizes, most_work
         self.gateway, self.rng = net.gateway(chain), random.Random(f"{net.seed} {chain}")
         self.waiting, self.taken, self.numbers = [], [], itertools.count(1)  # Pieces of work: not yet taken, and not yet final.
@@ -50,14 +51,14 @@ class Producer:
 
     def repeat(self, piece):
         """A late retry of a post whose block is final."""
-        path = f"/v1/chains/{self.chain}/blocks?parent={piece['parent']}"
+        path = f"/v1/chains/{self.chain}/blocks?parent={piece['parent']}{self.query}"
         self.net.ask(self.gateway, path, rules.bundle(piece["recipe"]), chain=self.chain, recipe=piece["recipe"], parent=piece["parent"], repeats=piece["id"])
 
     def post(self):
         piece, parent = self.waiting[0], self.taken[-1]["id"] if self.taken else self.base
         wait = self.rng.choice(["", "", "&wait=saved&wait_ms=300"]) if len(self.waiting) == 1 else ""
         send = lambda: self.net.ask(
-            self.gateway, f"/v1/chains/{self.chain}/blocks?parent={parent}{wait}", rules.bundle(piece["recipe"]),
+            self.gateway, f"/v1/chains/{self.chain}/blocks?parent={parent}{self.query}{wait}", rules.bundle(piece["recipe"]),
             chain=self.chain, work=piece["work"], recipe=piece["recipe"], parent=parent,
         )
         answer = send()

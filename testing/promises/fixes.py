@@ -35,7 +35,6 @@ def chunk_bytes(server):
 
 def ageing(net, hurry_first=False):
     """Data really expires while clocks jump, and validators start with wrong clocks, restart and are wiped (bugs 1 to 5, 10, 16, 17, 33)."""
-    signal.alarm(700)  # It takes longer than the 400 s that other acts get.
     net.n, net.retention_s = 4, 24
     net.found(pace_ms=20)
     large, busy, v = Producer(net, "large", 1.5, (200_000, 1_000_000)), Producer(net, "busy", 0.15, (10, 100), interval_ms=20), net.v
@@ -618,7 +617,6 @@ def tips(net):
 
 def lives(net):
     """A backup from before a wipe is copied over each newer disk. Then a newer disk is copied over a restored backup (bug 146)."""
-    signal.alarm(700)  # Its 32 repairs take longer than the 400 s that other acts get.
     net.n, net.retention_s = 4, 40
     net.found(pace_ms=30)
     producers, v = load(net), net.v
@@ -685,7 +683,6 @@ def failing_starts(net):
 
 def slow_links(net):
     """Relay time is an hour ahead of corrected clocks, with round trips of 200 ms and chains at their full rate. Later one of four is down (bug 173)."""
-    signal.alarm(600)
     net.n = 4
     net.found(slow_ms=100)
     producers, v = [Producer(net, f"c{i}", 0, (10, 2000), interval_ms=2000) for i in range(6)], net.v

@@ -67,6 +67,34 @@ def long_queues(net: Net) -> None:
     upgrades(net, ["killed", "wiped"], 110, overfills=True)
 
 
+def many_upgrades(net: Net) -> None:
+    """Five to eight upgrades in a row, each to other rules, overtake a queue. They may drop no block (bug 303)."""
+    net.n = 4
+    net.found()
+    producers = [Producer(net, name, 0, (10, 40000), ("--burst", 1), 1000) for name in ("sound", "killed")]
+    watch_everything(net)
+    modules, until = [net.module(step) for step in range(2, 14)], net.now() + 120
+
+    def play(p: Producer) -> None:
+        rng = random.Random(f"{net.seed} {p.chain} upgrades")
+        while net.now() < until:
+            for module in rng.sample(modules, rng.randint(5, 8)):
+                p.due(rng.randint(0, 8) if p.taken else 20)
+                sleep(rng.uniform(0.1, 0.6))
+                order = ("chain", "upgrade", p.chain, module, "--key", "owner.key")
+                net.cli(*order, chain=p.chain, update=True, sparing=True)
+                if rng.random() < 0.3:
+                    FAULTS[p.chain](p.gateway)
+                    bring_back([p.gateway])
+            while not p.idle() and net.now() < until:
+                sleep(0.2)
+
+    trouble = net.thread(disturb, net, net.v, until)
+    at_once(play, producers)
+    trouble.join()
+    finish(net, producers)
+
+
 def post_until_saved(net: Net, gateway: Server, parent: str, query: str, until: float) -> str:
     """The record names `parent` even if the query does not, so the rule `same` demands it."""
     recipe = rules.recipe(net.rng, net.rng.choice([100, 30000]))
@@ -136,4 +164,4 @@ def torn(net: Net) -> None:
     assert b"a" in tears and b"s" in tears
 
 
-ACTS = [upgrades, long_queues, handovers, torn]
+ACTS = [upgrades, long_queues, many_upgrades, handovers, torn]

@@ -175,6 +175,24 @@ def in_turns(net: Net) -> bool:
     return set(ends) == {"final"}
 
 
+def in_rhythm(net: Net) -> bool:
+    """One gateway posts every 3 s, often just after another's block is final. Neither may sign a sibling (P53)."""
+    net.n = 4
+    net.found()
+    net.register("a", "--producer", net.keys["b"], interval_ms=3000)
+    steady, other = net.gateway("a"), net.gateway("a", "b")
+    query = "wait=final&current=true" if CONTROL else "wait=final"
+    began, ends = net.now(), collections.Counter[object]()
+    for turn in range(30):
+        if turn % 5 == 4:
+            sleep(max(0, began + 3 * turn - net.rng.uniform(0.5, 1) - net.now()))
+            ends[post(net, other, b"between %d" % turn, query).get("stage")] += 1
+        sleep(max(0, began + 3 * turn - net.now()))
+        ends[post(net, steady, b"%d" % turn, query).get("stage")] += 1
+    print("the ends:", dict(ends))
+    return set(ends) == {"final"}
+
+
 def stranded(net: Net) -> bool:
     """A gateway loses its disk, and starts while its block's only backer is paused. The block must end (P11)."""
     net.n = 4
@@ -198,4 +216,4 @@ def stranded(net: Net) -> bool:
     return stages[-1] in ("final", "unknown-block")
 
 
-CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, stranded
+CASES = sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, in_rhythm, stranded

@@ -13,6 +13,7 @@ from net import LATTICE, SAVED, at_once, is_stored, rules
 
 BEHIND_S = 13  # api.md allows an answer to be about 12 s behind.
 SETTLED_S = 15
+SLOW = 253  # The mark of a bundle that makes timed.wat overrun.
 RULES = {}
 READ = re.compile(r"/v1/blocks/(\w+)(?:/(\w+))?|/v1/chains/(\w+)(?:/(final)/(\d+))?")
 
@@ -556,7 +557,10 @@ def siblings(h):
 
 @rule
 def unbeaten(h):
-    """A valid block that was called saved loses to no sibling, whoever signed that and whenever. Its ancestors are saved with it."""
+    """A valid block that was called saved loses to no sibling, whoever signed that and whenever. Its ancestors are saved with it.
+    Only a block that an act made to overrun its time may lose, and only once it has lapsed (R19)."""
+    lapsed = {e["got"]["ruling"]["block"] for e in h.proofs if e["got"]["ruling"]["kind"] == "lapsed"}
+    lapsed = {block for block in lapsed & h.recipes.keys() if h.recipes[block][2] == SLOW}
     seen = set()
     for e, status in h.statuses:
         block = status["id"]
@@ -565,7 +569,7 @@ def unbeaten(h):
             header = h.headers[block]
             winner = h.by_number.get((header["chain"], header["number"]), block)
             is_valid = block in h.recipes and block not in h.forged
-            if is_valid and winner != block and h.headers[winner]["parent"] == header["parent"]:
+            if is_valid and block not in lapsed and winner != block and h.headers[winner]["parent"] == header["parent"]:
                 yield f"{show(e)}, but {winner[:8]} is final in the place of {block[:8]}"
             block = header["parent"]
 
