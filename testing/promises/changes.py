@@ -16,8 +16,9 @@ from check import load
 from clients import listen
 from net import LATTICE, Net, Server, at_once, rules  # type: ignore[attr-defined]  # One is testing/outside's.
 
-RULES = "played alive bytes kept history valid no fresh vouched certain minute spared events errors included unbeaten"
+RULES = "played alive bytes kept history valid no fresh vouched certain minute pending spared events errors included"
 AHEAD = 80  # A gateway takes 78 of these chains' blocks.
+WINDOW = 30  # Those behind it are more than the chain has reserved, so their minute begins when they enter it.
 
 
 class Team:
@@ -39,7 +40,6 @@ class Team:
                 self.starts_again, self.ids = False, [rules.ZERO] * self.final + [self.tip]
             if len(self.ids) > self.due and self.due < min(self.most, self.final + AHEAD):
                 self.due += 1
-                self.net.add("due", chain=self.chain, work=self.due)
             if (number := len(self.ids)) <= self.due:
                 recipe, parent = rules.recipe(random.Random(f"{self.chain} {number}"), 3000, most_work=5), self.ids[-1]
                 notes = dict(chain=self.chain, work=number, recipe=recipe, parent=parent)
@@ -52,9 +52,13 @@ class Team:
                     sleep(0.3)
 
     def follow(self) -> None:
+        owed = 0
         while not self.net.over.wait(0.4):
             if (answer := self.net.ask(self.gateway, f"/v1/chains/{self.chain}", timeout=5))["status"] == 200:
                 tip = answer["got"]["final"]
+                while owed < min(self.due, tip["number"] + WINDOW):
+                    owed += 1
+                    self.net.add("due", chain=self.chain, work=owed)
                 for number in range(self.final + 1, tip["number"] + 1):
                     self.net.add("done", chain=self.chain, work=number)
                 self.final, self.tip = tip["number"], tip["id"]
@@ -143,7 +147,7 @@ def audit(net: Net, newest: list[Server], teams: dict[str, Team]) -> None:
 
 def crossed(h: Any) -> Iterator[str]:
     """Each bundle is final once, at its own number, and nobody has said that it never will be."""
-    for e in h.of["due"]:
+    for e in h.posts:
         if (e["chain"], e["work"]) not in h.by_number:
             yield f"never final: {e['chain']} #{e['work']}"
     yield from (f"never posted: {place}" for place, block in h.by_number.items() if block not in h.recipes)
@@ -168,7 +172,7 @@ def verdict(net: Net) -> bool:
         asked, proven = h.headers.get(e["block"]), e["got"]["header"]
         if e["at"][0] == "g" and asked and all(asked[name] == proven[name] for name in ("chain", "number", "head")):
             e["block"] = e["got"]["ruling"]["block"]
-    checks = {name: judge.RULES[name] for name in [*RULES.split(), "proofs"]} | {"crossed": crossed}
+    checks = {name: judge.RULES[name] for name in [*RULES.split(), "unbeaten", "proofs"]} | {"crossed": crossed}
     found = {name: list(dict.fromkeys(check(h))) for name, check in checks.items()}
     twins = collections.Counter((header["chain"], header["number"]) for header in h.headers.values())
     print(judge.figures(h), "numbers with two ids or more:", sum(count > 1 for count in twins.values()))

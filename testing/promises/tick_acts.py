@@ -86,8 +86,9 @@ def unrecorded(net: Net) -> bool:
     first.wipe()
     second.kill()  # So no backer sends the absent one its chunks.
     each(Server.start, net.v)
-    while not all((net.ask(v, "/v1/status")["got"] or {}).get("validator", {}).get("chunks_restored") for v in (first, absent)):
-        sleep(0.05)
+    for v in (first, absent):  # Until they have the winner, whose ruling would keep the count above 0.
+        while not (net.ask(v, "/v1/status")["got"] or {}).get("validator", {}).get("chunks_restored"):
+            sleep(0.05)
     sleep(1)
     if "--control" not in sys.argv:
         second.pause()
