@@ -122,7 +122,7 @@ impl Registrar {
             let now =
                 self.patiently(PATIENCE, async || Ok(self.network.terms(&name).await?)).await?;
             ensure!(
-                !is_repeat || now.has_fuel(),
+                !is_repeat || now.has_fuel() || !former.has_fuel(),
                 "{name} has been sealed since; give the folder of that run"
             );
             changed.extend((!now.has_rules_of(&former)).then_some(name));

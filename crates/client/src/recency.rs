@@ -9,8 +9,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A certificate may be older than the relay chain allows by this share of the retention time, and
-/// the answer is remembered for as long. That is a quarter of an hour, so few blocks need a survey.
-const GRACE_SHARE: u64 = 96;
+/// the answer is remembered for as long. That is four minutes, so few blocks need a survey. Twice
+/// that, and the half hour in which holders sign again, must fit the floor's 40 minutes.
+const GRACE_SHARE: u64 = 360;
 
 impl Client {
     /// `Ok` if a third and one, who are synced, have not come far past the certificate's tick.

@@ -115,9 +115,9 @@ impl Chain {
     }
 
     /// `asked` is the first block under the new limits, if the order names one.
-    pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>, time_ms: u64) {
+    pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>, steady_ms: u64) {
         let from = self.limits_from(asked);
-        self.spare(from, asked.is_none(), time_ms);
+        self.spare(from, asked.is_none(), steady_ms);
         self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
         for (start, rules) in self.limited(new.limits, asked) {
             self.upgrades.retain(|(other, _)| *other != start);

@@ -22,7 +22,7 @@ pub(crate) struct Outgoing {
     /// The blocks that a gateway can have signed under them by the time of the order.
     pub first_number: u64,
     pub last_number: u64,
-    /// The relay time of the order, or of the last inclusion since.
+    /// The time of the order, or of the last inclusion since. No queue drains in a stall, so that is left out.
     pub moved_ms: u64,
 }
 
@@ -48,9 +48,9 @@ impl Chain {
     }
 
     /// Puts `rules` in place of all that start at `from_number` or later.
-    pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64, time_ms: u64) {
+    pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64, steady_ms: u64) {
         let start = self.upgrade_start(from_number);
-        self.spare(start, from_number == FROM_NEXT, time_ms);
+        self.spare(start, from_number == FROM_NEXT, steady_ms);
         // No pending block names those that it replaces: they start after `included`.
         self.upgrades.retain(|(from, _)| *from < start);
         self.upgrades.push((start, rules));
@@ -61,7 +61,7 @@ impl Chain {
 
     /// Call before an order changes the rules from `start` on. Unless it has named that block, a
     /// queued block may go on naming what it must name now.
-    pub(crate) fn spare(&mut self, start: u64, is_default: bool, time_ms: u64) {
+    pub(crate) fn spare(&mut self, start: u64, is_default: bool, steady_ms: u64) {
         if !is_default {
             return self.end_outgoing(start, |_| true);
         }
@@ -71,7 +71,7 @@ impl Chain {
             rules: rules.clone(),
             first_number: from.max(start),
             last_number,
-            moved_ms: time_ms,
+            moved_ms: steady_ms,
         });
         self.outgoing.extend(Vec::from_iter(spans));
     }
@@ -86,7 +86,7 @@ impl Chain {
     pub(crate) fn vet_displacing(
         &self,
         order: &ChainUpdate,
-        time_ms: u64,
+        steady_ms: u64,
     ) -> Result<(), Rejection> {
         let (module, from_number) = match order {
             ChainUpdate::Upgrade { rules, from_number, .. } => {
@@ -124,8 +124,8 @@ impl Chain {
             let quiet_ms = it.moved_ms.saturating_add(QUIET_MS + u64::from(self.interval_ms));
             let fits = sets <= MOST_OUTGOING
                 && (module.1 == 0 || self.vet_quota(modules.values().sum()).is_ok());
-            if !fits && quiet_ms > time_ms {
-                return Err(Rejection::QueueInTheWay { wait_ms: quiet_ms - time_ms });
+            if !fits && quiet_ms > steady_ms {
+                return Err(Rejection::QueueInTheWay { wait_ms: quiet_ms - steady_ms });
             }
         }
         Ok(())
@@ -157,7 +157,7 @@ impl Chain {
     }
 
     /// Makes the schedule true of a block that is being included.
-    pub(crate) fn follow_rules(&mut self, header: &Header, time_ms: u64) {
+    pub(crate) fn follow_rules(&mut self, header: &Header, steady_ms: u64) {
         let (number, named) = (header.number, self.rules_of(header).clone());
         let passed = self.outgoing_at(number, header.rules).unwrap_or(usize::MAX);
         let stays = |(at, it): &(usize, Outgoing)| {
@@ -168,7 +168,7 @@ impl Chain {
             .drain(..)
             .enumerate()
             .filter(stays)
-            .map(|(_, it)| Outgoing { moved_ms: time_ms, ..it })
+            .map(|(_, it)| Outgoing { moved_ms: steady_ms, ..it })
             .collect();
         if named.hash == self.rules_at(number).hash {
             return;

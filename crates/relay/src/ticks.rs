@@ -52,8 +52,8 @@ impl Default for Ticks {
     }
 }
 
-/// A client takes a certificate for half an hour after its ticks, and a holder signs again for as
-/// long without a new record. So a day has 40 minutes more.
+/// A holder signs again for half an hour without a new record, and a client takes that certificate
+/// for eight minutes after its ticks. So a day has 40 minutes more.
 fn life_ms(params: &Params) -> u64 {
     params.retention_ms + params.retention_ms / 36
 }

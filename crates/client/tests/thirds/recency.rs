@@ -63,6 +63,7 @@ async fn a_certificate_that_was_recent_once_does_not_stay_so() {
     let start = Instant::now();
     let client = replaying(0, move || at(tick_after(start.elapsed())));
     assert!(is_reported_saved(&client).await);
-    sleep(HOUR / 2).await;
+    // Bug 540. Of the floor's 40 minutes, holders who sign again may have used 30.
+    sleep(HOUR / 6).await;
     assert!(!is_reported_saved(&client).await);
 }

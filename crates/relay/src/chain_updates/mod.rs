@@ -167,7 +167,7 @@ impl State {
         chain_update: &ChainUpdate,
         mut admitted: Vec<Arc<Registered>>,
     ) -> Option<Event> {
-        let name = chain_update.chain().clone();
+        let (name, steady_ms) = (chain_update.chain().clone(), self.now.steady_ms);
         Some(match chain_update {
             ChainUpdate::Register(registration) => {
                 self.register(registration);
@@ -184,8 +184,8 @@ impl State {
             &ChainUpdate::Upgrade { from_number, .. }
             | &ChainUpdate::UpgradeToStored { from_number, .. } => {
                 let rules = self.stored(Arc::unwrap_or_clone(admitted.pop()?));
-                let (time_ms, chain, hash) = (self.time_ms, self.edit_chain(&name), rules.hash);
-                chain.upgrade(rules, from_number, time_ms);
+                let (chain, hash) = (self.edit_chain(&name), rules.hash);
+                chain.upgrade(rules, from_number, steady_ms);
                 let from_number = chain.upgrade_start(from_number);
                 Event::Upgraded { chain: name, rules: hash, from_number }
             }
@@ -193,7 +193,7 @@ impl State {
             | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
                 let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
                 let old_credit = chain.chain_update_credit();
-                chain.allow(allowance, from_number, time_ms);
+                chain.allow(allowance, from_number, steady_ms);
                 chain.cap_debt(time_ms);
                 chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }

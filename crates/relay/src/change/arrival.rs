@@ -212,6 +212,7 @@ impl Draft<'_> {
             if chain.all_rules().any(|rules| progress.refused.contains(&rules.module_hash)) {
                 chain.suspended_after = Some(chain.finalized.number);
             }
+            chain.outgoing.iter_mut().for_each(|it| it.moved_ms = state.now.steady_ms);
             away.edit().remove(&chain.name);
             progress.tips.insert(chain.name.clone(), chain.finalized);
             self.events.push(Event::Arrived { chain: chain.name.clone() });

@@ -228,3 +228,14 @@ fn no_three_upgrades_drop_a_queued_block() {
         queue.into_iter().chain([newest]).for_each(|variant| _ = include(&mut net, variant));
     }
 }
+
+/// Bug 541. No queue can drain while the relay chain stands still.
+#[test]
+fn a_stall_does_not_end_an_orders_wait() {
+    let mut net = Net::new(4, 1);
+    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    let later_ms = net.state.time_ms() + 600_000;
+    net.state = net.state.apply(&net.validator_set, later_ms, &[]).unwrap().state;
+    assert!(waits(&net, 5) > 60_000);
+    finalize(&mut net, 0);
+}
