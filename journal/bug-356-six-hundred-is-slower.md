@@ -1,6 +1,6 @@
 # Bug 356: The drill `six-hundred` has become several times slower
 
-**Fixed.** It broke the 60 s in two runs of three. Every block became final. Only that drill showed it, and CI does not play it.
+**Fixed,** though the drill [still misses its 8 s](bug-440-six-hundred-misses-its-limit.md). It broke the 60 s in two runs of three. Every block became final. Only that drill showed it, and CI does not play it.
 
 It was cut to 60 s, and played alternately on 32 otherwise idle cores. The host withheld some CPU from the first pair.
 

@@ -5,6 +5,18 @@
 All runs here were on an otherwise idle virtual machine of 32 AMD cores without AVX-512. That is slower than the one on which d7b9d78 gave 9 to 11 s: there it gave 13 to 26.
 Runs are cut short, and a full machine varies much, so compare only rows that were played in turns. [`shares.py`](../experiments/cpu-at-600/README.md) summed the profiles.
 
+## Where it ends
+
+**Both aims are missed.** These are 60 s of load, in turns. Every block became final.
+
+| | p50, s | p99, s | cores | CPU-seconds that the host withheld |
+|---|---|---|---|---|
+| d7b9d78 | 17.2, 9.1, 7.7 | 34.1, 14.1, 10.4 | 28.8, 27.9, 28.7 | 252, 33, 5 |
+| b1c51230, with all the changes below | 16.8, 9.1, 9.8 | 30.3, 13.9, 17.1 | 27.7, 30.4, 29.3 | 53, 3, 2 |
+
+So the changes only pay for what the same round added, and in the quietest pair not even that. We did not profile b1c51230.
+Summed approvals are probably the largest addition. In its slowest run each validator also sent 18 messages a second about expired proofs, which no healthy network needs.
+
 ## The roofline
 
 Each validator has 53 ms of CPU a second. Blocks come whatever happens, and take a share A of that. Each relay block takes B more, and relay blocks come as fast as the rest allows.
@@ -60,7 +72,7 @@ A validator with a machine of its own needs its votes to interrupt its checks, s
 
 ## `mixed` is missed too
 
-Through gateways, for 36 s, the p99 was 2.6 (fast), 3.1 (heavy), 3.3 (standard) and 2.4 s (quiet), against 2.2, 3, 3 and 2.2. The simulator, without gateways, gave 2.18, 2.67, 2.78 and 2.09 for 14 s.
+Through gateways, for 48 s on b1c51230, the p99 was 2.77 (fast), 3.29 (heavy), 3.57 (standard) and 2.47 s (quiet), against 2.2, 3, 3 and 2.2. Two earlier runs of 36 s gave 2.6 and 2.8, 3.1 and 3.0, 3.3 and 3.6, and 2.4 and 2.5. The simulator, without gateways, gave 2.18, 2.67, 2.78 and 2.09 for 14 s.
 The fast class's median is 1.92 s, and 1.65 simulated. The stages' medians are up to 0.09 s longer each, probably from the syncs and the waits for a core that the simulator leaves out.
 
 | simulated, one seed | mean, ms | fast p99, s |
