@@ -39,6 +39,14 @@ impl Client {
         Self::over(validator_set, || pool.clone())
     }
 
+    /// The part of a query that spares a proof the links which this client has.
+    pub(crate) fn since(&self) -> String {
+        match self.validator_set().epoch() {
+            epoch @ 2.. if self.validator_set().is_linked() => format!("since={epoch}&"),
+            _ => String::new(),
+        }
+    }
+
     /// One validator's word. `query` must be empty, or end in `&`.
     pub async fn change_at(&self, at: ValidatorIndex, query: &str) -> Result<ChangeInfo, Error> {
         self.get_state(Size::Long, at, &format!("/v1/change?{query}")).await

@@ -125,7 +125,7 @@ impl Client {
         id: BlockId,
         wait: Duration,
     ) -> Result<Proof, Error> {
-        let path = format!("/v1/blocks/{id}/ruling?{}", self.hint(wait));
+        let path = format!("/v1/blocks/{id}/ruling?{}{}", self.hint(wait), self.since());
         let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
         if proof.ruling.block != id || !proof.ruling.kind.is_ending() {
             return Err(Error::lie("that is not the block's end"));
@@ -155,7 +155,7 @@ impl Client {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Error> {
-        let path = format!("/v1/chains/{chain}/final/{number}?{}", self.hint(wait));
+        let path = format!("/v1/chains/{chain}/final/{number}?{}{}", self.hint(wait), self.since());
         let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
         let Header { chain: named, number: numbered, .. } = &proof.header;
         if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {

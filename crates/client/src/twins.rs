@@ -33,6 +33,17 @@ pub struct Crossing {
 }
 
 impl Client {
+    /// Whether the final block of `proof` is the twin of `header`, whose bundle is fetched if it may be.
+    pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
+        let winner = proof.header.clone();
+        if proof.links.is_empty() || winner == *header || !are_alike(header, &winner) {
+            return Ok(false);
+        }
+        let (bundle, validator_set) =
+            (self.bundle(header.id()).await?, self.validator_set().clone());
+        Ok(blocking(move || describes(&validator_set, &winner, &bundle)).await)
+    }
+
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
     pub async fn wait_arrival(mut self, chain: &ChainName) -> Crossing {
         let mut pause = PAUSE;

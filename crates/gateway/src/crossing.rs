@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use lattice_client::{Crossing, blocking};
 use lattice_http::{
-    Problem,
+    Code, Problem,
     server::{Caller, Hint, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
@@ -133,6 +133,31 @@ impl Gateway {
         self.epoch.twins.get(&id).copied().unwrap_or(id)
     }
 
+    /// The final twin of a block that another gateway, or a lost disk, has taken across. An error
+    /// claims nothing, where "it has lost" could make a team pay twice.
+    pub(super) async fn final_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
+        let may_have_one = self.client.validator_set().epoch() > 1
+            && block.chain == self.chain
+            && (block.stage < Stage::Included || block.stage == Stage::Expired)
+            && (1..=self.ledger.borrow().final_number()).contains(&block.number);
+        if !may_have_one {
+            return Ok(None);
+        }
+        let proof = match self.due_proof(block.number).await {
+            Err(problem) if problem.code == Code::Expired => return Ok(None),
+            proof => proof?,
+        };
+        let _turn = self.fetches.acquire().await;
+        match self.questions.client.is_twin(&block.header, &proof).await {
+            Ok(is_twin) => Ok(is_twin.then_some(proof)),
+            Err(error) if error.is_lasting() => Err(Code::Expired.because(format!(
+                "the final block {} may be its twin, and its own bundle is gone",
+                proof.ruling.block
+            ))),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Waits for a post's turn, and gives the gateway that is to take it. All epochs share the turns.
     pub(super) async fn take_turn(self: Arc<Self>) -> (Arc<Self>, OwnedMutexGuard<()>) {
         let turn = self.turn.clone().lock_owned().await;
@@ -176,8 +201,12 @@ impl Reads for Newest {
         wait: Duration,
         hint: Hint,
     ) -> Result<BlockStatus, Problem> {
-        let read =
-            |it: Arc<Gateway>| async move { it.block(it.twin_of(id), until, wait, hint).await };
+        let read = |it: Arc<Gateway>| async move {
+            let status = it.block(it.twin_of(id), until, wait, hint).await?;
+            Ok::<_, Problem>(
+                it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
+            )
+        };
         Ok(as_asked(self.0.across(read).await?, id))
     }
 

@@ -67,6 +67,9 @@ impl Gateway {
                 Err(error) => return Err(error.into()),
             },
         };
+        if let Some(twin) = self.final_twin(&status).await? {
+            return Ok(twin.header.tip());
+        }
         match status.stage {
             _ if status.chain != self.chain => Err(unknown()),
             dead if dead.is_dead() => {

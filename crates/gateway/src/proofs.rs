@@ -112,6 +112,7 @@ impl Gateway {
     pub(super) async fn proof_by_number(&self, block: BlockStatus) -> Result<Proof, Problem> {
         let why = match self.final_proof(Care::Current, &block.chain, block.number).await {
             Ok(proof) if proof.ruling.block == block.id => return Ok(proof),
+            Ok(proof) if self.final_twin(&block).await?.is_some() => return Ok(proof),
             Ok(proof) => format!("the final block with its number is {}", proof.ruling.block),
             Err(problem) if problem.code == Code::NotFinal => "the block is not final yet".into(),
             Err(problem) => return Err(problem),

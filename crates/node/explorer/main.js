@@ -69,6 +69,7 @@ async function refreshNetwork() {
     drawHealth(view.synced ? "live" : "catching up", view.synced ? "live" : "disputed");
   }
   example ??= view.chains.flatMap((chain) => chain.blocks)[0]?.id;
+  Object.assign(byId("change"), { textContent: view.change, hidden: !view.change });
   drawFigures(view);
   drawLanes(view.chains, shown);
   drawWaits(view);

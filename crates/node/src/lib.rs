@@ -15,10 +15,10 @@ mod replaced;
 mod seams;
 mod successor;
 pub mod tape;
+pub mod words;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};
-pub use lattice_validator::proof_life_ms;
 pub use process::{found, run, run_as, stop_signal};
 pub use seams::{Parts, Seams};
 pub use successor::found_successor;

@@ -209,6 +209,20 @@ impl Wait {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Since {
+    /// The caller has this epoch's genesis, so the links that lead up to it are left out.
+    since: Option<u32>,
+}
+
+impl Since {
+    fn trim(&self, mut proof: Proof) -> Json<Proof> {
+        proof.links.retain(|link| Some(link.epoch) > self.since);
+        Json(proof)
+    }
+}
+
 /// The query of every read whose answer can go stale.
 #[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -266,29 +280,33 @@ async fn bundle(
 }
 
 /// A block's finality proof, for `lattice verify`.
-#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint),
+#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn proof(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
+    Query(since): Query<Since>,
 ) -> Result<Json<Proof>, Problem> {
-    Ok(Json(only_final(
+    Ok(since.trim(only_final(
         site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await?,
     )?))
 }
 
 /// The proof of a block's end: final, invalid or orphaned.
-#[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait, Hint),
+#[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait, Hint, Since),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn ruling(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
+    Query(since): Query<Since>,
 ) -> Result<Json<Proof>, Problem> {
-    site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await.map(Json)
+    site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait))
+        .await
+        .map(|proof| since.trim(proof))
 }
 
 /// A chain's tips, backers and terms.
@@ -319,20 +337,21 @@ async fn rules(
 
 /// The finality proof of a chain's block, by number.
 #[utoipa::path(get, path = "/v1/chains/{name}/final/{number}",
-    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint),
+    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint, Since),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn final_block(
     State(site): State<Site>,
     Path((name, number)): Path<(ChainName, u64)>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
+    Query(since): Query<Since>,
 ) -> Result<Json<Proof>, Problem> {
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
     site.denying((wait.time(), hint), |wait| site.reads.final_block(&name, number, wait))
         .await
-        .map(Json)
+        .map(|proof| since.trim(proof))
 }
 
 /// The relay chain's height, and whether the answers here are current.

@@ -8,6 +8,7 @@ mod change;
 mod courier;
 mod explorer;
 mod hand_in;
+mod heirlooms;
 mod moved;
 mod padded;
 mod places;
@@ -35,7 +36,10 @@ use lattice_http::{
     wire::{DIRECT, GENESIS_HEADER},
 };
 use lattice_validator::Handle;
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock, Weak},
+};
 use utoipa::OpenApi;
 
 /// Gives the process's metrics in Prometheus's text format.
@@ -91,8 +95,9 @@ struct Api {
 )]
 struct Document;
 
-/// Every route. Call it on a tokio runtime, and give the result to [`serve`].
-pub fn router(validator: Handle, metrics: Metrics) -> Router {
+/// Every route. Call it on a tokio runtime, and give the result to [`serve`]. `data` is the validator's
+/// data directory, unless that is only simulated.
+pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Router {
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let api = Arc::new(Api {
         predecessor: predecessor::Predecessor::new(validator_set, move || own.state()),
@@ -111,7 +116,9 @@ pub fn router(validator: Handle, metrics: Metrics) -> Router {
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
     let validator_set = api.validator.validator_set();
     if let Some(old) = validator_set.seats().and(validator_set.predecessor()) {
-        tokio::spawn(courier::run(Arc::downgrade(&api), lattice_client::Client::new(old)));
+        let (old, api) = (lattice_client::Client::of_past(old), Arc::downgrade(&api));
+        tokio::spawn(courier::run(api.clone(), old.clone()));
+        tokio::spawn(heirlooms::run(api, old, validator_set.clone(), data));
     }
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))

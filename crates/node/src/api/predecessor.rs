@@ -1,9 +1,10 @@
 //! Reads of blocks from the epoch before this one.
 //!
-//! No chunk or proof moves between epochs, but for each tip's proof, which is in the genesis. So where
+//! No chunk or proof moves between epochs, but for the proofs of tips. So where
 //! this epoch has no record, the old validators are asked, and their answers are verified as a client
 //! would. Their silence means "try again" until all that they kept has had its life.
 
+use super::heirlooms::Heirlooms;
 use bytes::Bytes;
 use lattice_client::{Client, Error};
 use lattice_http::{
@@ -26,6 +27,7 @@ pub struct Predecessor {
     /// A first epoch has none.
     client: Option<Client>,
     state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
+    pub heirlooms: Heirlooms,
     questions: Permits,
     bundles: Permits,
 }
@@ -49,6 +51,7 @@ impl Predecessor {
             client: validator_set.predecessor().map(Client::of_past),
             validator_set,
             state: Box::new(state),
+            heirlooms: Heirlooms::default(),
             questions: Permits::new("forwarded_reads", 64, Duration::from_secs(1)),
             bundles: Permits::new("forwarded_bundles", 8, Duration::from_secs(5)),
         }
@@ -110,7 +113,8 @@ impl Predecessor {
 
     fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
         let chains = self.validator_set.opening()?.chains.iter();
-        chains.filter_map(|chain| chain.proof.as_ref()).find(|proof| is_it(proof)).cloned()
+        let carried = chains.filter_map(|chain| chain.proof.as_ref()).find(|proof| is_it(proof));
+        carried.cloned().or_else(|| self.heirlooms.tip_proof(is_it))
     }
 
     async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(

@@ -191,10 +191,11 @@ pub async fn offences(
         };
         all.push(ProvenOffence { offence, proof: api.validator.validator_set().linked(proof) });
     }
-    let inherited = api.validator.validator_set().opening().into_iter().flat_map(|it| &it.disabled);
-    let inherited: Result<Vec<_>, _> =
-        inherited.map(|it| serde_json::from_str(&it.evidence)).collect();
-    all.splice(..0, inherited.map_err(|error| Code::Internal.because(error))?);
+    let inherited = api.predecessor.heirlooms.offences(api.validator.validator_set())?;
+    all.splice(
+        ..0,
+        inherited.into_iter().map(|it| ProvenOffence { offence: it.offence, proof: it.proof }),
+    );
     large(&api, json(&all))
 }
 

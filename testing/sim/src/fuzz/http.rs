@@ -160,9 +160,9 @@ fn serve(
         .build()?;
     let listener = server.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))?;
     let (address, handle) = (listener.local_addr()?, world.handle(0).expect("it is up"));
-    server.spawn(
-        async move { api::serve(listener, api::router(handle, Arc::new(String::new))).await },
-    );
+    server.spawn(async move {
+        api::serve(listener, api::router(handle, Arc::new(String::new), None)).await
+    });
     Ok((server, address))
 }
 

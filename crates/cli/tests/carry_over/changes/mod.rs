@@ -206,9 +206,15 @@ fn a_fifth_validator_joins_a_lost_key_is_replaced_and_one_leaves_while_a_chain_g
 #[ignore = "long"]
 fn a_change_that_cannot_complete_lapses_and_the_next_adoption_completes_it() {
     let site = &Site::new();
-    let _running = network(site, 20_000);
+    let running = network(site, 20_000);
     let mut team = Team::new(site);
     newcomer(site, "4");
+    site.write("bundle", "the only one");
+    let producer = site.run("new keygen --show team.key");
+    site.run(&format!(
+        "new chain register {FIRST} --key registrar.key idle rules.wat --producer {producer}"
+    ));
+    site.run(&format!("new submit {FIRST} --key team.key idle bundle"));
     let cards = "0.card 1.card 2.card 3.card 4.card";
     let plan =
         site.run(&format!("new ceremony plan --folder shared --follows genesis.json {cards}"));
@@ -257,4 +263,17 @@ fn a_change_that_cannot_complete_lapses_and_the_next_adoption_completes_it() {
     team.post_until(|team| team.blocks() == 7);
     site.json(&format!("{}/v1/chains/busy/final/7?wait_ms=20000", team.url));
     wait_for_status(site, "the old may switch off", |all| all[0]["may_switch_off"] == true);
+
+    // An idle chain's head stays provable without them, also on a new disk.
+    drop(running);
+    joins[0].terminate();
+    let config = lattice_node::Config::load(&site.path("0/2/config.toml")).unwrap();
+    fs::remove_dir_all(config.data).unwrap();
+    joins[0] = site.start("second-0", "new validator --config 0/2/config.toml");
+    let proof = eventually("the proof is back", || {
+        site.get(&format!("http://{}/v1/chains/idle/final/1", config.api)).filter(|it| it.0 == 200)
+    });
+    site.write("proof.json", proof.1);
+    site.run(&format!("new verify {FIRST} proof.json"));
+    assert_eq!(site.json(&format!("http://{}/v1/offences", config.api)), serde_json::json!([]));
 }

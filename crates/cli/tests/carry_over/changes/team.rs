@@ -123,6 +123,9 @@ impl<'a> Team<'a> {
                 site.write("proof.json", proof);
                 site.run(&format!("new verify {FIRST} --block {now} proof.json"));
             }
+            let short = site.json(&format!("{validator}/v1/blocks/{now}/proof?since=3"));
+            assert!(short["links"].is_null(), "{short}");
+            site.write("proof.json", short);
             site.run(&format!("new verify --genesis 0/3/genesis.json --block {now} proof.json"));
         }
         let tip = site.json(&format!("{validator}/v1/chains/busy"))["included"]["number"].take();
@@ -150,6 +153,20 @@ impl<'a> Team<'a> {
             self.site.tree(&format!("{data}/epoch-3/dead")).is_empty(),
             "it has buried a final block"
         );
+
+        // Nor does one that has lost its disk take the old ids of stored blocks for losers.
+        self.start(FIRST, "empty");
+        eventually("it has crossed", || self.site.path("empty/epoch-3").exists().then_some(()));
+        let mut found = 0;
+        for (number, id) in (1..).zip(&self.ids) {
+            let (code, status) = self.site.answer(&format!("{}/v1/blocks/{id}", self.url));
+            assert!(code == 410 || status.contains(r#""stage":"final""#), "{status}");
+            if status.contains("replaces") && number < self.ids.len() {
+                found += 1;
+                assert_eq!(eventually("a repeat", || self.post(number + 1, ""))["stage"], "final");
+            }
+        }
+        assert!(found > 0, "no twin was found by its bundle");
         self.gateway = None;
     }
 }

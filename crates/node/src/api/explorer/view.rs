@@ -1,7 +1,7 @@
 //! Everything on the explorer's page but one block's timeline.
 
 use super::history::{History, Waits};
-use lattice_protocol::{BlockId, ChainName, Digest, ValidatorIndex, Verdict};
+use lattice_protocol::{BlockId, ChainName, Digest, ValidatorIndex, ValidatorSet, Verdict};
 use lattice_relay::{Pending, State};
 use lattice_validator::Handle;
 use serde::Serialize;
@@ -94,6 +94,8 @@ pub struct View {
     chains: Vec<Chain>,
     waits: Vec<Waits>,
     disputes: Vec<Dispute>,
+    /// Empty unless the validators are changing.
+    change: String,
 }
 
 impl View {
@@ -117,8 +119,17 @@ impl View {
             chains: chains(&state, history),
             waits: history.waits(),
             disputes: disputes(&state),
+            change: change(validator_set, &state),
         }
     }
+}
+
+fn change(validator_set: &ValidatorSet, state: &State) -> String {
+    let info = state.change_info(validator_set);
+    let is_proposed = info.endorsements.iter().any(|endorsement| endorsement.proposal.is_some());
+    let is_changing = is_proposed || info.phase.successor().is_some() || !state.is_settled();
+    let words = is_changing.then(|| crate::words::describe_change(validator_set, &info));
+    words.and_then(Result::ok).unwrap_or_default()
 }
 
 fn chains(state: &State, history: &History) -> Vec<Chain> {

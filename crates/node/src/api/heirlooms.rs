@@ -1,0 +1,142 @@
+//! What an epoch keeps for good of those before it: the proofs of idle chains' tips, and the evidence
+//! against validators that were disabled.
+//!
+//! Neither is in the state that is handed over. So each validator fetches them from the old epoch, or
+//! from its peers once that has retired. All of it proves itself.
+
+use super::Api;
+use lattice_client::{Client, blocking};
+use lattice_files as files;
+use lattice_http::{Code, Problem};
+use lattice_protocol::{ChainName, Digest, Proof, ValidatorIndex, ValidatorSet};
+use lattice_relay::{ProvenOffence, State};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::time::sleep;
+
+const FILE: &str = "inherited.json";
+const PAUSE: Duration = Duration::from_secs(1);
+/// Tips are fetched after this share of the retention. By then most chains have a newer one.
+const IDLE_SHARE: u64 = 48;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Kept {
+    tips: BTreeMap<ChainName, Proof>,
+    /// `None` until the whole list is here.
+    offences: Option<Vec<ProvenOffence>>,
+}
+
+impl Kept {
+    fn holds(&self, validator_set: &ValidatorSet) -> bool {
+        let mut offences = self.offences.iter().flatten();
+        self.tips.values().all(|proof| proof.verify(validator_set).is_ok())
+            && offences.all(|it| it.offence.verify(validator_set, &it.proof).is_ok())
+    }
+}
+
+#[derive(Default)]
+pub struct Heirlooms(Mutex<Kept>);
+
+impl Heirlooms {
+    pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
+        self.0.lock().tips.values().find(|proof| is_it(proof)).cloned()
+    }
+
+    /// All the evidence from earlier epochs. Its indices are those of each proof's epoch.
+    pub fn offences(&self, validator_set: &ValidatorSet) -> Result<Vec<ProvenOffence>, Problem> {
+        if validator_set.seats().is_some() {
+            let lacking = || Code::Unavailable.because("the last epoch's evidence is not here yet");
+            return self.0.lock().offences.clone().ok_or_else(lacking);
+        }
+        let carried = validator_set.opening().into_iter().flat_map(|opening| &opening.disabled);
+        let carried: Result<_, _> = carried.map(|it| serde_json::from_str(&it.evidence)).collect();
+        carried.map_err(|error| Code::Internal.because(error))
+    }
+}
+
+/// The chains that have had no block since they arrived, each with its tip's number.
+fn idle_tips(state: &State) -> BTreeMap<ChainName, u64> {
+    let idle = state.arrived_tips().into_iter().flatten().filter(|(name, tip)| {
+        tip.number > 0 && state.chain(name).is_some_and(|chain| chain.finalized == **tip)
+    });
+    idle.map(|(name, tip)| (name.clone(), tip.number)).collect()
+}
+
+/// A liar can leave evidence out, so a third and one must name the same offenders.
+async fn fetch_offences(source: &Client, own: &Arc<ValidatorSet>) -> Option<Vec<ProvenOffence>> {
+    let list = async |at| {
+        let mut all: Vec<ProvenOffence> = source.get(at, "/v1/offences").await?;
+        all.retain(|it| it.proof.genesis != own.hash());
+        Ok(all)
+    };
+    let names = |all: &[ProvenOffence]| -> Vec<(Digest, ValidatorIndex)> {
+        all.iter().map(|it| (it.proof.genesis, it.offence.validator)).collect()
+    };
+    let agreed = source.agreed(source.certain(), async |at| list(at).await.map(|all| names(&all)));
+    let agreed = agreed.await.ok()?;
+    let anyone = rand::random_range(source.validator_set().thresholds().indices());
+    let mut all = if agreed.is_empty() { Vec::new() } else { list(anyone).await.ok()? };
+    all.iter_mut().for_each(|it| it.proof = own.linked(it.proof.clone()));
+    let (kept, own) = (Kept { offences: Some(all), ..Kept::default() }, own.clone());
+    let kept = blocking(move || Some(kept).filter(|kept| kept.holds(&own))).await?;
+    kept.offences.filter(|all| names(all) == agreed)
+}
+
+/// Adds what it can to `kept`, and says whether that is whole.
+async fn gather(api: &Api, source: &Client, kept: &mut Kept) -> bool {
+    let (own, state) = (api.validator.validator_set(), api.validator.state());
+    let Some(age_ms) = state.settled_age_ms() else { return false };
+    if kept.offences.is_none() {
+        kept.offences = fetch_offences(source, own).await;
+    }
+    let theirs = own.opening().and_then(|it| it.awaited.as_ref()).map_or(0, |it| it.retention_ms);
+    let idle = idle_tips(&state);
+    kept.tips.retain(|name, _| idle.contains_key(name));
+    for (name, &number) in idle.iter().filter(|_| age_ms >= theirs / IDLE_SHARE) {
+        if !kept.tips.contains_key(name)
+            && let Ok(proof) = source.hasty().final_block(name, number).await
+        {
+            kept.tips.insert(name.clone(), own.linked(proof));
+        }
+    }
+    kept.offences.is_some() && kept.tips.len() == idle.len()
+}
+
+/// Ends once all is on disk. A damaged file is fetched again.
+pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>, data: Option<PathBuf>) {
+    let (path, peers) = (data.map(|data| data.join(FILE)), Client::new(own.clone()));
+    let file = path.clone();
+    let read = move || {
+        serde_json::from_slice(&std::fs::read(file?).ok()?).ok().filter(|it: &Kept| it.holds(&own))
+    };
+    let (mut kept, mut pause) = (blocking(read).await.unwrap_or_default(), PAUSE);
+    let mut written = serde_json::to_vec(&kept).ok();
+    while let Some(api) = api.upgrade() {
+        *api.predecessor.heirlooms.0.lock() = kept.clone();
+        let source = if api.predecessor.has_retired() { &peers } else { &old };
+        let is_whole = gather(&api, source, &mut kept).await;
+        *api.predecessor.heirlooms.0.lock() = kept.clone();
+        let json = serde_json::to_vec(&kept).ok();
+        if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {
+            match blocking(move || files::replace(&path, &new, files::PUBLIC)).await {
+                Ok(()) => written.clone_from(&json),
+                Err(error) => tracing::warn!(%error, "cannot write {FILE}"),
+            }
+        }
+        if is_whole && (path.is_none() || json == written) {
+            return;
+        }
+        // A proof that had expired before a carry-over is nowhere.
+        if api.predecessor.has_retired() {
+            pause = (pause * 2).min(3600 * PAUSE);
+        }
+        drop(api);
+        sleep(pause).await;
+    }
+}
