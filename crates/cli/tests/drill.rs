@@ -55,6 +55,52 @@ fn drill(scenario: &str, passes: bool) -> Value {
 }
 
 #[test]
+#[ignore = "slow"]
+fn a_drill_changes_its_validators_while_some_lie_and_some_crash() {
+    let trouble = r#"
+        [[chains]]
+        count = 1
+        interval_ms = 1000
+        phase = "aligned"
+        bundle_bytes = [4000, 4000]
+        cost_ms = [1, 1]
+        producer = "invalid"
+
+        [[adversaries]]
+        count = 2
+        behaviours = ["back-invalid", "approve-blindly"]
+
+        [[changes]]
+        at_s = 5
+        leave = 1
+        join = 4
+        new_keys = 1
+
+        [[changes]]
+        at_s = 25
+        leave = 2
+
+        [[faults]]
+        at_s = 6
+        action = "kill"
+        count = 1
+        for_s = 2
+        every_s = 7
+    "#;
+    let network = NETWORK.replace(
+        "duration_s = 6\nvalidators = 7",
+        "duration_s = 50\nvalidators = 10\nretention_s = 10",
+    );
+    let report = drill(&(network + trouble), true);
+    assert_eq!(
+        (&report["epochs"], &report["blocks"]["final"]),
+        (&2.into(), &50.into()),
+        "{report:#}"
+    );
+    assert_eq!(report["punished"]["malicious"], 2, "{report:#}");
+}
+
+#[test]
 fn a_drill_keeps_every_promise_and_fails_on_an_expectation_alone() {
     let report = drill(&format!("{NETWORK}[expect]\np99_s = 0"), false);
     let violations = report["violations"].as_array().unwrap();

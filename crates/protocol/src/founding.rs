@@ -1,7 +1,8 @@
 //! Founding a test network with a dealer, who knows every secret. Real networks hold a ceremony.
 
 use crate::{
-    BlsKey, Digest, Genesis, Params, Registration, Seed, SigningKey, ValidatorIndex, ValidatorKeys,
+    BlsKey, Digest, Genesis, Params, Registration, Seed, SigningKey, Succession, ValidatorIndex,
+    ValidatorKeys, ValidatorSet,
 };
 use commonware_codec::Encode;
 use commonware_cryptography::bls12381::{
@@ -31,13 +32,40 @@ pub fn deal(
     size: ValidatorIndex,
     mut params: Params,
     chains: Vec<Registration>,
-    mut place: impl FnMut(ValidatorIndex) -> (String, String),
+    place: impl FnMut(ValidatorIndex) -> (String, String),
 ) -> Founded {
     let quotas = chains.iter().map(|chain| chain.module_quota).fold(0, u32::saturating_add);
     params.total_module_bytes = params.total_module_bytes.max(quotas);
     let mut seeds: Vec<_> = (0..size).map(|_| Seed::random(rng)).collect();
     seeds.sort_by_cached_key(|seed| seed.identity().public());
-    let total = NonZeroU32::new(size.into()).expect("a network has validators");
+    deal_to(rng, seeds, params, chains, place)
+}
+
+/// The same for a charter. Each of the `seats` is a seed, and the validator of `old` that it was.
+/// The registrar stays, so the one that comes with it is of no use.
+pub fn deal_charter(
+    rng: &mut impl CryptoRng,
+    old: &ValidatorSet,
+    mut seats: Vec<(Seed, Option<ValidatorIndex>)>,
+    params: Params,
+    place: impl FnMut(ValidatorIndex) -> (String, String),
+) -> Founded {
+    seats.sort_by_cached_key(|(seed, _)| seed.identity().public());
+    let (seeds, was) = seats.into_iter().unzip();
+    let mut founded = deal_to(rng, seeds, params, Vec::new(), place);
+    founded.genesis.follows = Some(Succession::after(old, was));
+    founded.genesis.registrar = old.genesis().registrar;
+    founded
+}
+
+fn deal_to(
+    rng: &mut impl CryptoRng,
+    seeds: Vec<Seed>,
+    params: Params,
+    chains: Vec<Registration>,
+    mut place: impl FnMut(ValidatorIndex) -> (String, String),
+) -> Founded {
+    let total = NonZeroU32::new(seeds.len() as u32).expect("a network has validators");
     let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(&mut *rng, Mode::NonZeroCounter, total);
     let mut validators = Vec::new();
     let mut members = Vec::new();

@@ -71,7 +71,7 @@ pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};
 pub use epoch::{CARRIED_EPOCH, Seats, Succession};
 pub use finalization::Finalization;
 pub use first_approval::{FirstApproval, FirstCommitment, PageNode, Preimage};
-pub use founding::{Founded, deal};
+pub use founding::{Founded, deal, deal_charter};
 pub use genesis::{Genesis, GenesisError, Member, Params};
 pub use header::{BadPartCount, Header, MAX_PARTS, PartCount, SignedHeader};
 pub use keys::{PublicKey, Seed, Signature, SigningKey, ValidatorKeys};

@@ -187,6 +187,12 @@ pub struct RelayFacts {
     pub losers: BTreeSet<ValidatorIndex>,
     /// Finality certificates, signatures and commitments that did not hold.
     pub defects: Vec<String>,
+    /// The changes of validators that took effect.
+    #[serde(default)]
+    pub handovers: usize,
+    /// Where each chain was when it came from the epoch before. That is checked as epochs are joined.
+    #[serde(skip)]
+    pub arrived: Vec<(ChainName, lattice_protocol::Tip)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -201,6 +207,9 @@ pub struct Amount {
 pub struct Included {
     pub header: Header,
     pub serial: Serial,
+    /// How many its epoch has. Zero in a record from before epochs, where the scenario says it.
+    #[serde(default)]
+    pub validators: usize,
     /// Whether a producer of its chain signed it.
     pub signed: bool,
     /// Validators in good standing whose backings hold.

@@ -17,11 +17,6 @@ pub enum Feature {
     Fault(Action),
 }
 
-impl Feature {
-    /// The product itself lacks these, and so every player does.
-    const UNBUILT: [Self; 1] = [Self::ValidatorChanges];
-}
-
 impl fmt::Display for Feature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -52,9 +47,9 @@ impl Scenario {
         }
     }
 
-    /// Names all that it needs of what the product lacks, and of what this player lacks besides.
+    /// Names all that it needs of what this player lacks.
     pub fn check_features(&self, player_lacks: &[Feature]) -> Result<(), ScenarioError> {
-        let lacking = Feature::UNBUILT.iter().chain(player_lacks).copied();
+        let lacking = player_lacks.iter().copied();
         let needed: Vec<_> = lacking.filter(|&feature| self.needs(feature)).collect();
         if needed.is_empty() { Ok(()) } else { Err(ScenarioError::Lacks(needed)) }
     }

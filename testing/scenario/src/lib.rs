@@ -3,6 +3,7 @@
 //! Drills and the simulator both read it here, follow its [`plan`], and apply its [`score`].
 
 mod chains;
+mod changes;
 mod draws;
 mod features;
 pub mod plan;
@@ -11,6 +12,7 @@ pub mod score;
 pub mod slow_start;
 
 pub use chains::{Chains, Phase, Producer};
+pub use changes::{Operator, Turnover};
 pub use draws::Draws;
 pub use features::Feature;
 pub use regions::Region;
@@ -216,6 +218,24 @@ impl Scenario {
         let cores = self.hardware.is_none_or(|it| (1..=MAX_CORES).contains(&it.cores));
         require(cores, "cores must be 1 to 1024")?;
         require(self.changes.iter().all(|it| is_time(it.at_s)), "at_s must be a time in seconds")?;
+        let mut size = self.validators;
+        for change in &self.changes {
+            let stayers = (size - liars).checked_sub(change.leave.saturating_add(change.new_keys));
+            require(
+                stayers.is_some(),
+                "leave and new_keys must fall on different honest validators",
+            )?;
+            size = (size - change.leave).saturating_add(change.join);
+            let fits = (4..=MAX_VALIDATORS).contains(&size) && liars <= size / 3;
+            require(
+                fits,
+                "a change must leave 4 to 1024 validators, of whom at most a third attack",
+            )?;
+        }
+        let is_in_order = self.changes.is_sorted_by(|one, next| one.at_s <= next.at_s);
+        let in_time =
+            self.changes.iter().all(|it| it.at_s < self.duration_s) && self.changes.len() <= 32;
+        require(is_in_order && in_time, "there may be 32 changes, in order and within duration_s")?;
         let is_regional = self.faults.iter().any(|fault| fault.region.is_some());
         let has_regions = !is_regional || self.needs(Feature::Regions);
         require(has_regions, "a fault's region needs regions = true under [network]")?;

@@ -2,6 +2,7 @@
 //!
 //! Times are milliseconds from the start of the scenario's clock.
 
+use crate::changes::{self, Turnover, members_at};
 use crate::{Action, Chains, Hardware, Links, Phase, Producer, Region, Scenario, Through};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{ChainName, Digest, Thresholds, ValidatorIndex, encode};
@@ -24,6 +25,7 @@ pub struct Plan {
     pub attackers: BTreeMap<ValidatorIndex, Attacker>,
     /// In order of time.
     pub strikes: Vec<Strike>,
+    pub turnovers: Vec<Turnover>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +73,8 @@ impl Plan {
             let drawn = dice.take(&mut unused, group.count);
             attackers.extend(drawn.into_iter().map(|validator| (validator, role.clone())));
         }
-        let (chains, strikes) = (chains(scenario), strikes(scenario, &unused));
+        let turnovers = changes::turnovers(scenario, &unused);
+        let (chains, strikes) = (chains(scenario), strikes(scenario, &unused, &turnovers));
         Self {
             thresholds,
             duration_ms: ms(scenario.duration_s),
@@ -81,6 +84,7 @@ impl Plan {
             chains,
             attackers,
             strikes,
+            turnovers,
         }
     }
 
@@ -111,11 +115,16 @@ impl Plan {
     pub fn quorate(&self) -> Vec<Range<u64>> {
         let faults = self.strikes.iter().flat_map(|s| [s.during.start, s.during.end]);
         let attacks = self.attackers.values().map(|attacker| attacker.from_ms);
-        let changes: Vec<_> =
-            faults.chain(attacks).chain([0, NEVER]).collect::<BTreeSet<_>>().into_iter().collect();
+        let changes: Vec<_> = faults
+            .chain(attacks)
+            .chain(self.turnovers.iter().map(|it| it.at_ms))
+            .chain([0, NEVER])
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect();
         let mut spans: Vec<Range<u64>> = Vec::new();
         for pair in changes.windows(2) {
-            if self.largest_side(pair[0]) >= self.thresholds.quorum() {
+            if self.largest_side(pair[0]) >= Thresholds::new(self.members(pair[0]).len()).quorum() {
                 match spans.last_mut().filter(|span| span.end == pair[0]) {
                     Some(span) => span.end = pair[1],
                     None => spans.push(pair[0]..pair[1]),
@@ -139,11 +148,16 @@ impl Plan {
             && sound >= self.thresholds.two_thirds()
     }
 
+    fn members(&self, at_ms: u64) -> Vec<ValidatorIndex> {
+        members_at(&self.turnovers, at_ms)
+            .map_or_else(|| self.thresholds.indices().collect(), Vec::from)
+    }
+
     /// The most validators that behave, run and can all reach each other.
     fn largest_side(&self, at_ms: u64) -> usize {
         let in_force: Vec<_> = self.strikes.iter().filter(|s| s.during.contains(&at_ms)).collect();
         let mut sides = BTreeMap::<Vec<bool>, usize>::new();
-        for validator in self.thresholds.indices() {
+        for validator in self.members(at_ms) {
             let hit = |strike: &&Strike| strike.victims.contains(&validator);
             let attacks = self.attackers.get(&validator).is_some_and(|a| a.from_ms <= at_ms);
             if !attacks && !in_force.iter().any(|strike| strike.action.stops() && hit(strike)) {
@@ -201,7 +215,7 @@ fn turns(scenario: &Scenario, kind: &Chains, nth: usize, dice: &mut Dice) -> Vec
     (first_ms..end_ms).step_by(kind.interval_ms as usize).map(turn).collect()
 }
 
-fn strikes(scenario: &Scenario, honest: &[ValidatorIndex]) -> Vec<Strike> {
+fn strikes(scenario: &Scenario, honest: &[ValidatorIndex], turnovers: &[Turnover]) -> Vec<Strike> {
     let mut occurrences = Vec::new();
     for fault in &scenario.faults {
         let step = fault.every_s.map_or(usize::MAX, |every| ms(every) as usize);
@@ -215,7 +229,9 @@ fn strikes(scenario: &Scenario, honest: &[ValidatorIndex]) -> Vec<Strike> {
     for (at_ms, fault) in occurrences {
         let is_up = |validator: &_| back_at.get(validator).is_none_or(|&back| back <= at_ms);
         let is_there = |&validator: &_| fault.region.is_none_or(|it| it == Region::of(validator));
-        let mut up: Vec<_> = honest.iter().copied().filter(is_up).filter(is_there).collect();
+        let is_honest = |one: &_| honest.contains(one) || usize::from(*one) >= scenario.validators;
+        let members = members_at(turnovers, at_ms).unwrap_or(honest).iter().copied();
+        let mut up: Vec<_> = members.filter(is_honest).filter(is_up).filter(is_there).collect();
         let victims = dice.take(&mut up, fault.count);
         // Restarting is part of a wipe and of a rollback.
         let unless_told = if fault.action.loses_disk() { at_ms } else { NEVER };
@@ -230,10 +246,10 @@ fn strikes(scenario: &Scenario, honest: &[ValidatorIndex]) -> Vec<Strike> {
 }
 
 /// Random numbers that no new version of a library can change.
-struct Dice(Digest);
+pub(crate) struct Dice(Digest);
 
 impl Dice {
-    fn new(seed: u64, purpose: &str) -> Self {
+    pub fn new(seed: u64, purpose: &str) -> Self {
         Self(Digest::of(purpose, &encode(&seed)))
     }
 
@@ -243,7 +259,11 @@ impl Dice {
     }
 
     /// Removes up to `count` validators from `pool`.
-    fn take(&mut self, pool: &mut Vec<ValidatorIndex>, count: usize) -> BTreeSet<ValidatorIndex> {
+    pub fn take(
+        &mut self,
+        pool: &mut Vec<ValidatorIndex>,
+        count: usize,
+    ) -> BTreeSet<ValidatorIndex> {
         let count = count.min(pool.len());
         (0..count).map(|_| pool.swap_remove((self.unit() * pool.len() as f64) as usize)).collect()
     }

@@ -113,7 +113,10 @@ fn a_scenario_names_all_that_it_needs_and_its_player_lacks() {
     assert_eq!(lacks(MIXED, &[Feature::Strangers, Feature::Fault(Action::Slow)]), "");
     let large = SMOKE.replace("5242880]", "5242881]");
     assert_eq!(lacks(&large, &[]), "");
-    let both = lacks(include_str!("../../../scenarios/turnover.toml"), &[Feature::Retention]);
+    let both = lacks(
+        include_str!("../../../scenarios/turnover.toml"),
+        &[Feature::ValidatorChanges, Feature::Retention],
+    );
     assert!(both.contains("[[changes]] of the validators and retention_s"), "{both}");
 }
 

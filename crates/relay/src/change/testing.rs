@@ -3,8 +3,8 @@
 use crate::{State, testing::Net};
 use lattice_protocol::{
     Arrival, Change, Digest, Endorsement, Entry, FinalityCertificate, Genesis, Params,
-    READY_HEIGHT, RelayHeader, Seed, Signed, Succession, Tickets, ValidatorIndex, ValidatorKeys,
-    ValidatorSet, deal, finalize_as,
+    READY_HEIGHT, RelayHeader, Seed, Signed, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    deal_charter, finalize_as,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -26,17 +26,9 @@ impl Net {
         let stayer = |was: ValidatorIndex| (self.keys[usize::from(was)].seed.clone(), Some(was));
         let mut seats = Vec::from_iter(staying.into_iter().map(stayer));
         seats.extend(coming.iter().map(|was| (Seed::random(rng), *was)));
-        seats.sort_by_cached_key(|(seed, _)| seed.identity().public());
-        let size = seats.len() as ValidatorIndex;
-        let mut new = deal(rng, size, params, Vec::new(), |at| (String::new(), format!("{at}")));
-        let members = new.genesis.validators.iter_mut().zip(&mut new.validators);
-        for ((member, keys), (seed, _)) in members.zip(&seats) {
-            *member = seed.member(member.beacon, String::new(), member.api.clone());
-            keys.seed = seed.clone();
-        }
-        let was = seats.iter().map(|(_, was)| *was).collect();
-        new.genesis.follows = Some(Succession::after(&self.validator_set, was));
-        new.genesis.registrar = self.registrar.public();
+        let new = deal_charter(rng, &self.validator_set, seats, params, |at| {
+            (String::new(), format!("{at}"))
+        });
         (new.genesis, new.validators)
     }
 

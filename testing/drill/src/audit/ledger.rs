@@ -9,7 +9,7 @@ use lattice_protocol::{
     PublicKey, RelayBlock, RelayHeader, RulingKind, Serial, Tip, ValidatorIndex, ValidatorSet,
     Verdict, Votes, encode,
 };
-use lattice_relay::{Rejection, Ruled, State};
+use lattice_relay::{Event, Rejection, Ruled, State};
 use lattice_scenario::Draws;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -107,6 +107,7 @@ impl Ledger {
         require(header.state == applied.state.root(), "commits to another state")?;
         require(header.rulings == applied.rulings_root(), "commits to other rulings")?;
 
+        applied.events.iter().for_each(|event| self.receive(&applied.state, event));
         block.entries.iter().for_each(|entry| self.enter(header, entry));
         applied.ruled.iter().for_each(|ruled| self.rule(header, ruled));
         self.state = applied.state;
@@ -118,6 +119,18 @@ impl Ledger {
             self.committed_ms = Some(header.time_ms);
         }
         Ok(())
+    }
+
+    /// Takes over a chain from the epoch before.
+    fn receive(&mut self, state: &State, event: &Event) {
+        self.facts.handovers += usize::from(*event == Event::Settled);
+        if let Event::Arrived { chain } = event
+            && let Some((own, tips)) = state.chain(chain).zip(state.arrived_tips())
+        {
+            self.facts.arrived.push((chain.clone(), tips[chain]));
+            self.finals.insert(chain.clone(), tips[chain]);
+            self.producers.insert(chain.clone(), own.producers.clone());
+        }
     }
 
     /// An entry that does not hold up counts for nothing.
@@ -181,6 +194,7 @@ impl Ledger {
         self.facts.blocks.push(Included {
             header: header.body.clone(),
             serial,
+            validators: validator_set.thresholds().size(),
             signed: registered && header.check(validator_set).is_ok(),
             backers,
             holders: if saved.check(validator_set, &id).is_ok() { saved.signers.len() } else { 0 },

@@ -117,6 +117,10 @@ impl<'a> Evidence<'a> {
         self.records.iter().flat_map(|record| &record.log.blocks)
     }
 
+    pub fn validators_of(&self, block: &Included) -> usize {
+        if block.validators > 0 { block.validators } else { self.plan.thresholds.size() }
+    }
+
     pub fn finals(&self) -> impl Iterator<Item = BlockId> + use<'a> {
         let finals = self.blocks().filter(|block| block.ended_as(RulingKind::Final));
         finals.map(|block| block.header.id())

@@ -5,7 +5,7 @@ use crate::{audit::MAX_LAG_MS, record::View};
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lattice_protocol::{Serial, ValidatorIndex};
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::sleep;
 
 const AT_ONCE: usize = 16;
@@ -45,7 +45,9 @@ impl Inspector {
         let height = net.ledger.lock().state().height();
         let quorate = net.plan.quorate().iter().any(|span| span.contains(&ended_ms));
         let close = async |subject: &mut Subject| {
-            let owes = quorate && net.plan.is_sound(subject.view.validator, ended_ms);
+            let owes = quorate
+                && !net.has_retired.load(Relaxed)
+                && net.plan.is_sound(subject.view.validator, ended_ms);
             subject.view.owed_height = owes.then_some(height);
             while !subject.last_visit(net).await.is_ok_and(|reached| reached >= height)
                 && owes
@@ -90,6 +92,10 @@ impl Subject {
     }
 
     async fn last_visit(&mut self, net: &Network) -> Result<u64> {
+        // A closed epoch gives no tips.
+        if net.ledger.lock().state().moved_to().is_some() {
+            return self.visit(net).await;
+        }
         let chains = net.probe.chains(self.running(net)?).await?;
         let ours = chains.iter().filter(|c| c.finalized.number > 0 && net.runs_chain(&c.name));
         // The header comes last, so that its height covers these.

@@ -1,7 +1,9 @@
 //! Plays one host's share of a scenario on real processes, and records what happened.
 
+mod changes;
 mod clock;
 mod counters;
+mod epoch;
 mod faults;
 mod follow;
 mod gateways;
@@ -21,25 +23,26 @@ use crate::{
     machine::{Meter, is_near_file_limit},
     plan::Plan,
     producer,
-    record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony, View},
+    record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony},
     rogue::Orders,
     scenario::Scenario,
 };
 use anyhow::{Context, Result, ensure};
 use hosts::Layout;
-use inspect::Inspector;
-use lattice_devnet::machine::{self, Site, Tuning};
+use lattice_devnet::machine::{self, Fitted, Site, Tuning};
 use lattice_protocol::BlockId;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tokio::{
-    task::{AbortHandle, JoinSet},
-    time::{sleep, timeout, timeout_at},
+    sync::watch,
+    task::{AbortHandle, JoinHandle, JoinSet},
+    time::{sleep, timeout_at},
 };
 
 /// How long after the last block falls due the drill waits for blocks and disputes to end.
@@ -57,20 +60,23 @@ const TICK: Duration = Duration::from_millis(100);
 pub struct Run {
     scenario: Scenario,
     settings: Settings,
+    fitted: Fitted,
     pub(crate) net: Arc<Network>,
     committed_ms: u64,
-    jobs: JoinSet<()>,
+    _jobs: JoinSet<()>,
     busy: AbortHandle,
 }
 
-/// What the tasks of a scenario share.
+/// What the tasks of a scenario share. Each epoch has one, and they differ only in `net` and `next`.
+#[derive(Clone)]
 pub(crate) struct Stage {
     pub net: Arc<Network>,
     pub clock: Clock,
     pub rounds_per_ms: u32,
-    pub sent: Mutex<BTreeMap<BlockId, Sent>>,
+    pub sent: Arc<Mutex<BTreeMap<BlockId, Sent>>>,
     /// The rules that this host's owners have upgraded to, or tried to.
-    pub upgrades: Mutex<Vec<lattice_protocol::Rules>>,
+    pub upgrades: Arc<Mutex<Vec<lattice_protocol::Rules>>>,
+    pub next: OnceLock<Arc<Stage>>,
 }
 
 impl Run {
@@ -93,7 +99,7 @@ impl Run {
         let net = Arc::new(blocking(move || Network::found(plan, layout, site, &fitted)).await?);
         tracing::info!("started {} validators in {}", net.fleet.launches.len(), dir.display());
         jobs.spawn(follow::follow(net.clone()));
-        let mut run = Self { scenario, settings, net, committed_ms: 0, jobs, busy };
+        let mut run = Self { scenario, settings, fitted, net, committed_ms: 0, _jobs: jobs, busy };
         run.committed_ms = follow::ready(&run.net).await?;
         run.net.gateways.ready().await?;
         run.settings.machines = run.net.validator_set.params().machines;
@@ -103,48 +109,41 @@ impl Run {
     }
 
     pub async fn play(&mut self) -> Result<HostRecord> {
-        let net = self.net.clone();
-        let (size, honest) = (net.plan.thresholds.size(), net.honest().collect::<Vec<_>>());
-        let meter =
-            blocking(move || Meter::new(&net.fleet, &net.gateways.fleet, &honest, size)).await;
+        let meter = epoch::meter(&self.net).await;
         let stage = Arc::new(Stage {
             net: self.net.clone(),
             clock: self.start_clock()?,
             rounds_per_ms: self.settings.rounds_per_ms,
-            sent: Mutex::default(),
-            upgrades: Mutex::default(),
+            sent: Arc::default(),
+            upgrades: Arc::default(),
+            next: OnceLock::new(),
         });
-        for validator in stage.net.honest() {
-            self.jobs.spawn(faults::afflict(stage.clone(), validator));
-        }
         let strangers = async {
             if let Some(strangers) = self.scenario.strangers {
                 strangers::harass(&stage, strangers).await;
             }
         };
-        let mut inspector = Inspector::new(&stage.net);
-        let play = async {
-            tokio::join!(
-                measure(&stage, meter),
-                counters::count(&stage),
-                produce(&stage),
-                strangers
-            )
+        let (end, ended) = watch::channel(None);
+        let mut epochs =
+            vec![tokio::spawn(epoch::oversee(stage.clone(), meter, ended.clone(), JoinSet::new()))];
+        let ended_ms = tokio::select! {
+            (ended_ms, ()) = async { tokio::join!(produce(&stage), strangers) } => ended_ms,
+            never = self.change(&stage, &ended, &mut epochs) => match never {},
         };
-        let ((mut costs, load), counted, ended_ms, ()) = tokio::select! {
-            played = play => played,
-            () = inspector.patrol(&stage.net) => unreachable!("a patrol has no end"),
-        };
-        let counters = counters::sum(counted, &mut costs);
+        end.send_replace(Some(ended_ms));
 
         tracing::info!("auditing");
-        let (views, checks) = inspector.close(&stage, ended_ms).await;
-        let log = self.log_covering(&views).await;
+        let (mut seen, mut jobs) = (epoch::Seen::default(), Vec::new());
+        for (stage, overseer) in stage.onwards().zip(epochs) {
+            let (own, own_jobs) = overseer.await?;
+            seen.append(own, &stage.net);
+            jobs.push(own_jobs);
+        }
+        let epoch::Seen { log, views, checks, costs, counters, load, testimony } = seen;
         let sent = worth_recording(&stage, &log);
-        let rebuilds = rebuild::rebuild_all(&stage, &sent, &log).await?;
-        let net = self.net.clone();
-        let testimony = blocking(move || testimony(&net)).await;
-        self.net.reap();
+        let newest = stage.onwards().take(1 + log.handovers).last().unwrap_or(stage.clone());
+        let rebuilds = rebuild::rebuild_all(&newest, &sent, &log).await?;
+        stage.onwards().for_each(|stage| stage.net.reap());
         Ok(HostRecord {
             scenario: self.scenario.clone(),
             genesis: self.net.validator_set.hash(),
@@ -188,17 +187,30 @@ impl Run {
         Ok(Clock::starting_at(started_ms))
     }
 
-    /// The relay chain, up to the highest relay block that any validator showed.
-    async fn log_covering(&self, views: &[View]) -> RelayFacts {
-        let highest = views.iter().flat_map(|view| &view.headers).map(|header| header.0).max();
-        let caught_up = async {
-            while Some(self.net.ledger.lock().state().height()) < highest {
-                sleep(TICK).await;
-            }
-        };
-        // If it never does, the audit finds headers that are not the relay chain's.
-        let _ = timeout(Duration::from_secs(60), caught_up).await;
-        self.net.ledger.lock().facts(|chain| self.net.runs_chain(chain))
+    /// Starts each later epoch in its time, with an overseer.
+    async fn change(
+        &self,
+        first: &Arc<Stage>,
+        ended: &watch::Receiver<Option<u64>>,
+        epochs: &mut Vec<JoinHandle<(epoch::Seen, JoinSet<()>)>>,
+    ) -> Infallible {
+        let mut stage = first.clone();
+        for turnover in &first.net.plan.turnovers {
+            stage = match changes::succeed(first, &stage, turnover, self.fitted).await {
+                Ok(next) => next,
+                Err(error) => {
+                    first.net.unplayed(format!("a change failed: {error:#}"));
+                    break;
+                }
+            };
+            let (stage, ended, mut jobs) = (stage.clone(), ended.clone(), JoinSet::new());
+            jobs.spawn(follow::follow(stage.net.clone()));
+            epochs.push(tokio::spawn(async move {
+                let meter = epoch::meter(&stage.net).await;
+                epoch::oversee(stage, meter, ended, jobs).await
+            }));
+        }
+        std::future::pending().await
     }
 }
 
@@ -210,7 +222,12 @@ impl Drop for Run {
 }
 
 fn check_playable(scenario: &Scenario, layout: &Layout) -> Result<()> {
-    scenario.check_features(&[])?;
+    let is_plain =
+        layout.count() == 1 && scenario.through.is_none() && scenario.strangers.is_none();
+    ensure!(
+        is_plain || scenario.changes.is_empty(),
+        "[[changes]] are played on one host, without gateways or strangers"
+    );
     let file_limit = machine::raise_file_limit();
     let links = scenario.network.unwrap_or_default();
     ensure!(
@@ -234,7 +251,11 @@ async fn produce(stage: &Arc<Stage>) -> u64 {
         let (mut calm_since_ms, calm_ms) =
             (clock.now_ms(), 1000 + 3 * net.validator_set.params().block_time_ms);
         while clock.now_ms() < calm_since_ms + u64::from(calm_ms) {
-            if net.ledger.lock().state().pending().next().is_some() {
+            let is_busy = |stage: Arc<Stage>| {
+                let state = stage.net.ledger.lock().state().clone();
+                state.pending().next().is_some() || !state.is_settled()
+            };
+            if stage.onwards().any(is_busy) || stage.onwards().count() <= net.plan.turnovers.len() {
                 calm_since_ms = clock.now_ms();
             }
             sleep(TICK).await;
@@ -264,7 +285,7 @@ async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
             meter
         })
         .await;
-        if second / 10 > before / 10 {
+        if second / 10 > before / 10 && stage.next.get().is_none() {
             let finals = stage.sent.lock().values().filter(|sent| sent.final_ms.is_some()).count();
             let state = stage.net.ledger.lock().state().clone();
             let (height, pending) = (state.height(), state.pending().count());

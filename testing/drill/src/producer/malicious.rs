@@ -21,13 +21,14 @@ const TURN: Duration = Duration::from_secs(30);
 /// How many backers an ordinary hand-in goes to.
 const ASKED: usize = 3;
 
-pub async fn run(producer: Producer) {
-    let (clock, chain) = (producer.stage.clock, producer.plan());
+pub async fn run(mut producer: Producer) {
+    let (clock, chain) = (producer.stage.clock, producer.plan().clone());
     let mut turns = JoinSet::new();
     // An invalid block waits for a turn at which its chain's backers include colluders.
     let mut owed = 0;
     for &turn in &chain.turns {
         clock.until(turn.due_ms).await;
+        producer.move_to(producer.stage.holding(&chain.name));
         let (me, kind) = (producer.clone(), chain.kind.producer);
         owed += usize::from(turn.misbehaves && kind == Kind::Invalid);
         let plot = (owed > 0).then(|| me.plot(&turn)).flatten();

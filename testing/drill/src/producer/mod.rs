@@ -33,14 +33,8 @@ struct Producer {
 
 /// Produces one chain's blocks. An honest producer returns once all of them are final.
 pub async fn run(stage: Arc<Stage>, index: usize) {
-    let rules = stage.net.validator_set.genesis().chains[index].rules.hash();
-    let validator_set = stage.net.validator_set.clone();
-    let place = stage.net.layout.place(&stage.net.plan, index);
-    let client = match stage.net.plan.links.map(|links| Link::new(links, place)) {
-        Some(link) => Client::over(validator_set, || link.carrier()),
-        None => Client::over(validator_set, direct_carrier),
-    };
-    let producer = Producer { stage, index, rules, client };
+    let rules = stage.net.registrations[index].rules.hash();
+    let producer = Producer { client: connect(&stage, index), stage, index, rules };
     if let Some(url) = producer.stage.net.gateways.urls.get(&index).cloned() {
         posting::run(producer, url).await;
     } else if producer.plan().is_honest() {
@@ -50,7 +44,22 @@ pub async fn run(stage: Arc<Stage>, index: usize) {
     }
 }
 
+fn connect(stage: &Stage, index: usize) -> Client {
+    let validator_set = stage.net.validator_set.clone();
+    let place = stage.net.layout.place(&stage.net.plan, index);
+    match stage.net.plan.links.map(|links| Link::new(links, place)) {
+        Some(link) => Client::over(validator_set, || link.carrier()),
+        None => Client::over(validator_set, direct_carrier),
+    }
+}
+
 impl Producer {
+    fn move_to(&mut self, stage: Arc<Stage>) {
+        if !Arc::ptr_eq(&stage, &self.stage) {
+            (self.client, self.stage) = (connect(&stage, self.index), stage);
+        }
+    }
+
     fn plan(&self) -> &ChainPlan {
         &self.stage.net.plan.chains[self.index]
     }
@@ -60,7 +69,7 @@ impl Producer {
     }
 
     fn registration(&self) -> &Registration {
-        &self.stage.net.validator_set.genesis().chains[self.index]
+        &self.stage.net.registrations[self.index]
     }
 
     /// The toy's rounds, or the work program's steps, in each part.
