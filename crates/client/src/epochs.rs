@@ -14,7 +14,7 @@ use lattice_protocol::{
     Arrival, Change, ChangeInfo, Digest, Genesis, PhaseInfo, ValidatorIndex, ValidatorSet, decode,
 };
 use rand::seq::SliceRandom;
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const GLANCE_PAUSE: Duration = Duration::from_millis(250);
@@ -115,8 +115,17 @@ impl Client {
 
     /// The genesis with this hash that `charter` has become, with all that a validator needs.
     pub async fn opened(&self, charter: &Genesis, hash: Digest) -> Result<Genesis, Error> {
-        let closed = self.successor().await?;
-        let (source, path) = match &closed {
+        self.opened_by(self.successor().await?.as_ref(), charter, hash).await
+    }
+
+    /// The same from the successor, if this epoch has `closed`.
+    pub async fn opened_by(
+        &self,
+        closed: Option<&Self>,
+        charter: &Genesis,
+        hash: Digest,
+    ) -> Result<Genesis, Error> {
+        let (source, path) = match closed {
             None => (self, "/v1/change/opening"),
             Some(successor) => (successor, "/v1/genesis"),
         };
@@ -148,14 +157,8 @@ impl Client {
         let (pool, mut order) = (connections::pool_for(&apis), apis.clone());
         order.shuffle(&mut rand::rng());
         let fetch = async |api: String| {
-            let url = format!("{}/v1/change/genesis", api.trim_end_matches('/'));
-            let request = self.0.http.get(url).timeout(self.0.config.request_time);
-            let json = read(carry(&pool, request).await.ok()?, MOST_BYTES).await.ok()?;
-            let mut genesis: Genesis = serde_json::from_slice(&json).ok()?;
-            // The hash leaves the URLs out.
-            genesis.validators.iter_mut().zip(&apis).for_each(|(it, api)| it.api.clone_from(api));
-            genesis.follows.as_mut()?.predecessor_apis = self.validator_set().genesis().apis();
-            (genesis.hash() == hash).then(|| ValidatorSet::new(genesis.without_records()).ok())?
+            let genesis = self.next_genesis(&pool, &apis, &api, "").await?;
+            (genesis.hash() == hash).then(|| ValidatorSet::new(genesis).ok())?
         };
         let mut answers = stream::iter(order).map(fetch).buffer_unordered(FORWARDERS);
         while let Some(answer) = answers.next().await {
@@ -165,6 +168,47 @@ impl Client {
         }
         let why = format!("no validator of the next epoch gives its genesis {hash} in this format");
         Err(Code::Unavailable.because(why).into())
+    }
+
+    /// What `api`, one of the next epoch's `apis`, calls its genesis.
+    async fn next_genesis(
+        &self,
+        pool: &Carrier,
+        apis: &[String],
+        api: &str,
+        query: &str,
+    ) -> Option<Genesis> {
+        let url = format!("{}/v1/change/genesis{query}", api.trim_end_matches('/'));
+        let request = self.0.http.get(url).timeout(self.0.config.request_time);
+        let json = read(carry(pool, request).await.ok()?, MOST_BYTES).await.ok()?;
+        let mut genesis: Genesis = serde_json::from_slice(&json).ok()?;
+        // The hash leaves the URLs out.
+        genesis.validators.iter_mut().zip(apis).for_each(|(it, api)| it.api.clone_from(api));
+        genesis.follows.as_mut()?.predecessor_apis = self.validator_set().genesis().apis();
+        Some(genesis.without_records())
+    }
+
+    /// A client of the epoch that `charter` has become, once a third and one of that have seen this
+    /// one close. It needs nothing of this epoch, which may have retired.
+    pub async fn wait_heir(&self, charter: &ValidatorSet) -> Self {
+        let (apis, digest) = (charter.genesis().apis(), charter.genesis().proposal());
+        let pool = connections::pool_for(&apis);
+        let ask = async |at: usize| {
+            let genesis = self.next_genesis(&pool, &apis, &apis[at], "?linked=true").await;
+            genesis.filter(|it| it.proposal() == digest)
+        };
+        loop {
+            sleep(SURVEY_PAUSE).await;
+            let Some(genesis) = ask(rand::random_range(0..apis.len())).await else { continue };
+            let (hash, enough) = (genesis.hash(), charter.thresholds().faulty() + 1);
+            let answers = stream::iter(0..apis.len()).map(&ask).buffer_unordered(FORWARDERS);
+            let alike = answers.filter(|it| ready(it.as_ref().map(Genesis::hash) == Some(hash)));
+            if alike.take(enough).count().await == enough
+                && let Ok(heir) = ValidatorSet::new(genesis)
+            {
+                return Self::new(heir);
+            }
+        }
     }
 
     /// Waits for [`Self::successor`]. It asks only once some request has been answered `moved`.

@@ -103,10 +103,24 @@ pub async fn handover(
     send(&api.limits, encode(&arrival).into())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Linked {
+    /// Answer 503 unless this validator has seen its predecessor close.
+    #[serde(default)]
+    linked: bool,
+}
+
 /// This validator's genesis without its chains' modules, which is all that a client needs.
-#[utoipa::path(get, path = "/v1/change/genesis",
+#[utoipa::path(get, path = "/v1/change/genesis", params(Linked),
     responses((status = 200, description = "The genesis", body = Object)))]
-pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
+pub async fn genesis(
+    State(api): State<Arc<Api>>,
+    Query(Linked { linked }): Query<Linked>,
+) -> Result<Response, Problem> {
+    if linked && !api.validator.validator_set().is_linked() {
+        return Err(Code::Unavailable.because("the last epoch has not been seen to close"));
+    }
     let light = || api.validator.validator_set().genesis().without_records().to_json().into();
     let json = send(&api.limits, api.clients_genesis.get_or_init(light).clone())?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())

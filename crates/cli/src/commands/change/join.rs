@@ -125,8 +125,13 @@ impl Join {
         }
         let keys = keyfile::read(&home.join("validator.key"), passphrase.as_deref())?;
         if !path.exists() {
-            let adopted =
-                waiting(|| "waiting for a quorum's endorsements".into(), request.adopted(&charter));
+            let adopted = async {
+                tokio::select! {
+                    adopted = request.adopted(&charter) => adopted,
+                    running = request.running(&charter) => running,
+                }
+            };
+            let adopted = waiting(|| "waiting for a quorum's endorsements".into(), adopted);
             let identity = Identity::new(runtime.block_on(adopted)?, Clone::clone(&keys))?;
             self.found(&home, &key, &identity, former)?;
         }
@@ -260,6 +265,18 @@ impl Request {
         Ok(new)
     }
 
+    /// The same genesis for one who comes so late that the old validators are gone.
+    async fn running(&self, charter: &ValidatorSet) -> anyhow::Result<Arc<ValidatorSet>> {
+        loop {
+            let heir = self.old.wait_heir(charter).await;
+            let hash = heir.validator_set().hash();
+            match self.old.opened_by(Some(&heir), charter.genesis(), hash).await {
+                Ok(genesis) => return Ok(ValidatorSet::new(genesis)?),
+                Err(error) => eprintln!("cannot fetch the opening yet: {error}"),
+            }
+        }
+    }
+
     /// Runs beside the new validator until the old epoch has closed. If the adoption lapses instead,
     /// the command begins anew, and waits for the next.
     async fn stand_by(self, new: Arc<ValidatorSet>, config: PathBuf) {
@@ -281,7 +298,10 @@ impl Request {
             }
             false
         };
-        if !tokio::select!(it = lapse => it, it = closing => it) || new.is_linked() {
+        let rival = async { self.old.wait_heir(&new).await.validator_set().hash() != new.hash() };
+        if !tokio::select!(it = lapse => it, it = rival => it, it = closing => it)
+            || new.is_linked()
+        {
             let path = config.display();
             return println!(
                 "the old epoch has closed; from now on `lattice validator --config {path}` will do"

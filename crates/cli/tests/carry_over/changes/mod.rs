@@ -264,7 +264,7 @@ fn a_change_that_cannot_complete_lapses_and_the_next_adoption_completes_it() {
     site.json(&format!("{}/v1/chains/busy/final/7?wait_ms=20000", team.url));
     wait_for_status(site, "the old may switch off", |all| all[0]["may_switch_off"] == true);
 
-    // An idle chain's head stays provable without them, also on a new disk.
+    // An idle chain's head stays provable without them, also on a new disk, which costs the quorum.
     drop(running);
     joins[0].terminate();
     let config = lattice_node::Config::load(&site.path("0/2/config.toml")).unwrap();
@@ -275,5 +275,8 @@ fn a_change_that_cannot_complete_lapses_and_the_next_adoption_completes_it() {
     });
     site.write("proof.json", proof.1);
     site.run(&format!("new verify {FIRST} proof.json"));
+
+    // The absent one can still join, and restores it.
+    let _late = start("4", "--key 4/seed.key");
     assert_eq!(site.json(&format!("http://{}/v1/offences", config.api)), serde_json::json!([]));
 }
