@@ -2,7 +2,7 @@
 //! against validators that were disabled.
 //!
 //! Neither is in the state that is handed over. So each validator fetches them from the old epoch, or
-//! from its peers once that has retired. All of it proves itself.
+//! from its peers if that fails. All of it proves itself.
 
 use super::Api;
 use lattice_client::{Client, blocking};
@@ -119,8 +119,9 @@ pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>, data: Opti
     let mut written = serde_json::to_vec(&kept).ok();
     while let Some(api) = api.upgrade() {
         *api.predecessor.heirlooms.0.lock() = kept.clone();
-        let source = if api.predecessor.has_retired() { &peers } else { &old };
-        let is_whole = gather(&api, source, &mut kept).await;
+        // The old epoch goes by its own clock, and may be off before this one counts it as retired.
+        let is_whole = !api.predecessor.has_retired() && gather(&api, &old, &mut kept).await
+            || gather(&api, &peers, &mut kept).await;
         *api.predecessor.heirlooms.0.lock() = kept.clone();
         let json = serde_json::to_vec(&kept).ok();
         if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {

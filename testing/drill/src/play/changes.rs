@@ -3,7 +3,7 @@
 //! Each epoch is a [`Network`] of its own, whose plan is in that epoch's indices. Its beacon key is
 //! dealt, like the first one's. Everything after the ceremony is the real thing.
 
-use super::{Network, Stage, TICK, blocking, hosts::Layout};
+use super::{Network, Stage, TICK, blocking, genesis, hosts::Layout};
 use crate::rogue::Orders;
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
@@ -27,7 +27,7 @@ pub async fn succeed(
 ) -> Result<Arc<Stage>> {
     old.clock.until(turnover.at_ms).await;
     let layout = Layout::new(None, turnover.members.len())?;
-    let (charter, operators) = deal(&old.net, turnover, &layout);
+    let (charter, operators) = deal(&old.net, turnover, &layout, &settings);
     let plan = first.net.plan.seated(&operators, old.clock.now_ms());
     // The operators allow for those who are down or hostile, beside the usual tenth.
     let unsound = plan.thresholds.indices().filter(|&one| !plan.is_sound(one, old.clock.now_ms()));
@@ -50,7 +50,12 @@ pub async fn succeed(
 }
 
 /// The charter, and the operator at each of its indices.
-fn deal(old: &Network, turnover: &Turnover, layout: &Layout) -> (Founded, Vec<Operator>) {
+fn deal(
+    old: &Network,
+    turnover: &Turnover,
+    layout: &Layout,
+    settings: &Fitted,
+) -> (Founded, Vec<Operator>) {
     let seat = |&operator: &Operator| {
         let was = old.operators.iter().position(|&other| other == operator);
         let kept = was.filter(|_| !turnover.new_keys.contains(&operator));
@@ -60,8 +65,11 @@ fn deal(old: &Network, turnover: &Turnover, layout: &Layout) -> (Founded, Vec<Op
     };
     let mut seats = Vec::from_iter(turnover.members.iter().map(seat));
     seats.sort_by_cached_key(|(_, (seed, _))| seed.identity().public());
-    let (operators, seats) = seats.into_iter().unzip();
-    let (params, place) = (old.validator_set.params().clone(), |index| layout.addresses(index));
+    let (operators, seats): (Vec<_>, _) = seats.into_iter().unzip();
+    // Another number of validators needs other machines for the same load.
+    let plan = old.plan.seated(&operators, 0);
+    let params = genesis::params(&plan, settings, &old.registrations);
+    let place = |index| layout.addresses(index);
     (deal_charter(&mut rand::rng(), &old.validator_set, seats, params, place), operators)
 }
 
