@@ -127,6 +127,8 @@ pub(super) fn by_proof(proof: Proof) -> Ending {
 /// number or with its parent's.
 pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Undelivered>> {
     let (winner, id) = (&proof.header, proof.ruling.block);
+    let may_be_its_parents_twin =
+        winner.number < header.number && winner.head == header.parent_head;
     let why = if winner == header {
         return Some(Ok(proof));
     } else if header.extends(&winner.tip()) {
@@ -138,6 +140,8 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         ))
     } else if !proof.links.is_empty() && crate::twins::are_alike(winner, header) {
         Undelivered::Undetermined(format!("the final block {id} may be its twin of a later epoch"))
+    } else if !proof.links.is_empty() && may_be_its_parents_twin {
+        Undelivered::Undetermined(format!("the final block {id} may be its parent's twin"))
     } else if id == header.parent {
         Undelivered::Refused("it does not start from its parent's head".into())
     } else if (winner.number, winner.parent) == (header.number, header.parent) {
@@ -158,4 +162,24 @@ fn a_block_is_not_refused_for_being_final_with_another_stated_time() {
     let rival = Header { bundle_bytes: restated.bundle_bytes + 1, ..restated.clone() };
     assert!(matches!(end(restated), Undelivered::Undetermined(_)));
     assert!(matches!(end(rival), Undelivered::Refused(_)));
+}
+
+/// Bug 520.
+#[cfg(test)]
+#[test]
+fn a_block_is_not_orphaned_by_what_may_be_its_parents_twin() {
+    use lattice_protocol::{Head, Link};
+    let first: Proof =
+        serde_json::from_str(include_str!("../../../../golden/release-1/proof.json")).unwrap();
+    let (hash, left, came) = (first.genesis, Vec::new(), Vec::new());
+    let link =
+        Link { epoch: 2, predecessor: hash, rest: hash, opening: hash, left, came, closing: None };
+    let later = Proof { links: vec![link], ..first.clone() };
+    let (number, parent_head) = (first.header.number + 1, first.header.head);
+    let child = Header { number, parent_head, ..first.header.clone() };
+    let rivals_child = Header { parent_head: Head::ZERO, ..child.clone() };
+    let end = |header, proof: &Proof| against_final(header, proof.clone()).unwrap().unwrap_err();
+    assert!(matches!(end(&child, &later), Undelivered::Undetermined(_)));
+    assert!(matches!(end(&child, &first), Undelivered::Orphaned));
+    assert!(matches!(end(&rivals_child, &later), Undelivered::Orphaned));
 }
