@@ -25,10 +25,11 @@
 |---|---|
 | `relay/tests/machine/changes.rs` | Forged, early, late and replayed endorsements, signals and arrivals; *ready* racing the lapse; liars who time the adoption or fall silent; punishments that cross. A refused module has a unit test beside the code |
 | `cli/tests/carry_over/changes`, slow | Four validators become five, a lost key is replaced, and one leaves, while a chain makes blocks. Each `join` and the gateway are killed along the way. Gateways wake on an old disk and an empty one. Every proof verifies with the first genesis |
-| the same, long | An adoption lapses and the next completes. After the old validators are gone, a wiped validator proves an idle chain's tip |
+| the same, long | An adoption lapses and the next completes. After the old validators are gone, a wiped validator proves an idle chain's tip, and the absent one joins |
 | `cli/tests/drill.rs`, slow | 10 validators become 13 and then 11, with two liars, an invalid chain and a crash every 7 s. The audit follows each chain across the epochs |
 
-MEASURED
+We have no figure for the wait across a closing: every run shared its cores with other work. A copy of `turnover.toml` with 20 validators was
+played once on 6 busy cores. Its change failed, since the drill kept the stated link of 20 validators for 21. It now fits each charter anew. That run also had a wait of 73 s with no change in effect, mostly before the blocks were saved.
 
 ## What is left
 
@@ -36,14 +37,14 @@ MEASURED
 
 1. The simulator plays no change. So no random seed, power cut or rollback has met one, and no planted bug shows that these tests can fail.
 2. A flood of disputes, or a costly chain, timed on the closing.
-3. Sizes 4 to 100 to 4, a wholly new set with full queues, and 150 validators on slow links.
+3. `scenarios/turnover.toml`, which needs a machine of its own, and 150 validators on slow links. Sizes 4 to 100 to 4 and a wholly new set have met only the state machine and the verifier.
 4. A successor that stalls for longer than a proof's life.
 5. A ceremony of over 64. At 600 we expect two minutes and 400 MB.
 6. Inherited evidence against a disabled validator, once its epoch has retired.
 
 **Not built**
 
-1. `lattice move`: a validator's address changes only with its epoch.
+1. `lattice move`, with signed addresses. Within an epoch, a move still means editing every copy of the genesis.
 2. An old validator does not exit when it may. `change status` says when.
 3. A gateway that has lost its disk does not ask earlier epochs for their held headers.
 4. Clients refuse a rival link, and report it to nobody.
@@ -52,4 +53,5 @@ MEASURED
 **Costs to remove**
 
 1. During an adoption a snapshot holds every module twice.
-2. For a proof's life after settling, each read of an unknown block goes on to the old validators.
+2. `ceremony plan` cannot tell whether the chains fit a charter. `join` finds that out after the adoption, which then pauses chain updates until it lapses.
+3. For a proof's life after settling, each read of an unknown block goes on to the old validators.
