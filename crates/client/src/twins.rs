@@ -27,6 +27,7 @@ pub struct Crossing {
     pub client: Client,
     /// The same epoch. It may close in its turn, and the twins then cross again.
     asking: Client,
+    has_chain: bool,
     final_number: u64,
     /// From each old id to its twin's.
     pub twins: BTreeMap<BlockId, BlockId>,
@@ -47,10 +48,10 @@ impl Client {
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
     pub async fn wait_arrival(mut self, chain: &ChainName) -> Crossing {
         let mut pause = PAUSE;
-        let final_number = loop {
+        let (has_chain, final_number) = loop {
             match self.current_chain(chain).await {
-                Ok(proven) => break proven.info.finalized.number,
-                Err(error) if error.code() == Some(Code::UnknownChain) => break 0,
+                Ok(proven) => break (true, proven.info.finalized.number),
+                Err(error) if error.code() == Some(Code::UnknownChain) => break (false, 0),
                 Err(_) => {}
             }
             tokio::select! {
@@ -59,7 +60,7 @@ impl Client {
             }
         };
         let asking = Self::of_past(self.validator_set().clone());
-        Crossing { client: self, asking, final_number, twins: BTreeMap::new() }
+        Crossing { client: self, asking, has_chain, final_number, twins: BTreeMap::new() }
     }
 
     /// As [`Self::deliver`], also through changes of the validators, for a block whose parent is
@@ -117,13 +118,13 @@ impl Crossing {
         let chunk_root = blocking(move || draft::chunk_root(&validator_set, &bundle)).await;
         let twin = Header { parent, chunk_root, ..old.clone() };
         // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.
-        if twin != old && old.number == self.final_number + 1 {
-            match self.asking.ruling(old.id()).await {
-                Ok(_) => return Ok(old),
-                Err(error) if !error.is_lasting() => return Err(error),
-                Err(_) => {}
-            }
-        }
-        Ok(twin)
+        let is_first = old.number == self.final_number + 1 && self.has_chain;
+        Ok(if twin != old && is_first && self.is_barred(&old).await? { old } else { twin })
+    }
+
+    /// Bars cross with their chain. To deny a ruling instead would take every earlier epoch.
+    async fn is_barred(&self, header: &Header) -> Result<bool, Error> {
+        let path = format!("/v1/change/barred?chain={}&block={}", header.chain, header.id());
+        self.asking.agreed(self.asking.certain(), |at| self.asking.get(at, &path)).await
     }
 }

@@ -12,7 +12,7 @@ use lattice_http::{
     Code, Problem,
     server::{Binary, Hint, Query, send},
 };
-use lattice_protocol::{Change, ChangeInfo, ValidatorIndex, encode};
+use lattice_protocol::{BlockId, ChainName, Change, ChangeInfo, ValidatorIndex, encode};
 use lattice_relay::Rejection;
 use serde::Deserialize;
 use std::sync::Arc;
@@ -101,6 +101,25 @@ pub async fn handover(
         .filter(|it| it.state.leaf_count() > known && it.finality_certificate.headers.len() == 1)
         .and_then(|it| it.state.arrival(it.finality_certificate.clone()));
     send(&api.limits, encode(&arrival).into())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Named {
+    chain: ChainName,
+    block: BlockId,
+}
+
+/// Whether a block above its chain's final tip has lapsed or was found invalid, in any epoch.
+#[utoipa::path(get, path = "/v1/change/barred", params(Named),
+    responses((status = 200, description = "It covers all before the chain's arrival", body = bool)))]
+pub async fn barred(
+    State(api): State<Arc<Api>>,
+    Query(Named { chain, block }): Query<Named>,
+) -> Result<Json<bool>, Problem> {
+    let state = api.validator.state();
+    let chain = state.chain(&chain).ok_or(Code::Unavailable.because("the chain is not here"))?;
+    Ok(Json(chain.barred().any(|(_, id)| id == block)))
 }
 
 #[derive(Deserialize, IntoParams)]

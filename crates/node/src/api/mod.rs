@@ -90,6 +90,7 @@ struct Api {
         change::send_change,
         change::opening,
         change::handover,
+        change::barred,
         change::genesis
     )
 )]
@@ -141,6 +142,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/genesis", get(records::genesis))
         .route("/v1/change", get(change::change).post(change::send_change))
         .route("/v1/change/opening", get(change::opening))
+        .route("/v1/change/barred", get(change::barred))
         .route("/v1/change/handover", get(change::handover))
         .route("/v1/change/genesis", get(change::genesis))
         .with_state(api.clone())

@@ -277,6 +277,7 @@ fn a_change_that_cannot_complete_lapses_and_the_next_adoption_completes_it() {
     site.run(&format!("new verify {FIRST} proof.json"));
 
     // The absent one can still join, and restores it.
+    drop(taken);
     let _late = start("4", "--key 4/seed.key");
     assert_eq!(site.json(&format!("http://{}/v1/offences", config.api)), serde_json::json!([]));
 }
