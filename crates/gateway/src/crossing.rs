@@ -150,10 +150,13 @@ impl Gateway {
         let _turn = self.fetches.acquire().await;
         match self.questions.client.is_twin(&block.header, &proof).await {
             Ok(is_twin) => Ok(is_twin.then_some(proof)),
-            Err(error) if error.is_lasting() => Err(Code::Expired.because(format!(
-                "the final block {} may be its twin, and its own bundle is gone",
-                proof.ruling.block
-            ))),
+            Err(error) if error.is_lasting() => {
+                let code = error.code().filter(|it| *it == Code::Expired).unwrap_or(Code::NoRecord);
+                let id = proof.ruling.block;
+                Err(code.because(format!(
+                    "the final block {id} may be its twin; its bundle is not kept"
+                )))
+            }
             Err(error) => Err(error.into()),
         }
     }
