@@ -26,12 +26,14 @@
 | `relay/tests/machine/changes.rs` | Forged, early, late and replayed endorsements, signals and arrivals; *ready* racing the lapse; liars who time the adoption or fall silent; punishments that cross. A refused module has a unit test beside the code |
 | `cli/tests/carry_over/changes`, slow | Four validators become five, a lost key is replaced, and one leaves, while a chain makes blocks. Each `join` and the gateway are killed along the way. Gateways wake on an old disk and an empty one. Every proof verifies with the first genesis |
 | the same, long | An adoption lapses and the next completes. After the old validators are gone, a wiped validator proves an idle chain's tip, and the absent one joins |
-| `cli/tests/drill.rs`, slow | 10 validators become 13 and then 11, with two liars, an invalid chain and a crash every 7 s. The audit follows each chain across the epochs |
+| `cli/tests/drill.rs`, long | 10 validators become 13 and then 11, with two liars, an invalid chain and a crash every 7 s. The audit follows each chain across the epochs. **It fails on an overloaded host:** [bug 503](bug-503-waits-across-two-changes.md) |
 
 We have no figure for the wait across a closing: every run shared its cores with other work. A copy of `turnover.toml` with 20 validators was
 played once on 6 busy cores. Its change failed, since the drill kept the stated link of 20 validators for 21. It now fits each charter anew. That run also had a wait of 73 s with no change in effect, mostly before the blocks were saved.
 
 ## What is left
+
+First, [bug 503](bug-503-waits-across-two-changes.md).
 
 **Not tested**
 
@@ -40,7 +42,8 @@ played once on 6 busy cores. Its change failed, since the drill kept the stated 
 3. `scenarios/turnover.toml`, which needs a machine of its own, and 150 validators on slow links. Sizes 4 to 100 to 4 and a wholly new set have met only the state machine and the verifier.
 4. A successor that stalls for longer than a proof's life.
 5. A ceremony of over 64. At 600 we expect two minutes and 400 MB.
-6. Inherited evidence against a disabled validator, once its epoch has retired.
+6. A lapsed block in a gateway's queue at the closing, on real processes.
+7. Inherited evidence against a disabled validator, once its epoch has retired.
 
 **Not built**
 
