@@ -125,3 +125,67 @@ fn when_backing_is_the_bottleneck_the_backers_queues_keep_accepted_waits_short()
     assert!(*figures.accepted_ms().last().unwrap() < 30_000, "{figures}");
     assert!(figures.counts.get("dropped:hand_in_queue") > 0);
 }
+
+/// Every validator's checks take `factor` times as long for two minutes, on a genesis that is true of
+/// them before and after.
+fn slow_down(factor: f64) {
+    let class = |count, interval_ms, cost_ms| {
+        format!(
+            "[[chains]]\ncount = {count}\ninterval_ms = {interval_ms}\nphase = 'spread'\n\
+             bundle_bytes = [100, 100]\ncost_ms = [{cost_ms}, {cost_ms}]\n"
+        )
+    };
+    let classes = [class(2, 1000, 40), class(3, 6000, 700), class(8, 6000, 100)].concat();
+    let script = format!(
+        "name = 'slower'\nseed = 1\nduration_s = 200\nvalidators = 16\n{classes}[hardware]\ncores = 2"
+    );
+    let mut setup = Script::parse(&script).unwrap().plan(500, 1).unwrap().setup;
+    setup.quick = true;
+    simulate(&setup, async |world| {
+        let paced = |world: &World| world.counts().get("dropped:hand_in_pace");
+        world.run_heights(3).await;
+        world.produce();
+        world.run_for(20_000).await;
+        assert_eq!(refused(world), 0);
+        world.machines.iter().for_each(|machine| machine.set_check_factor(factor));
+        let began_ms = world.now_ms();
+        world.run_for(120_000).await;
+        world.machines.iter().for_each(|machine| machine.set_check_factor(1.0));
+
+        let (journeys, now_ms) = (world.checker().journeys(), world.now_ms());
+        let waits =
+            journeys.iter().flat_map(|it| Some(it.final_ms.unwrap_or(now_ms) - it.received_ms?));
+        let longest_ms = waits.max().unwrap();
+        let shares = Vec::from_iter((0..world.producers.len()).map(|index| {
+            let name = world.producers[index].chain.name.as_str();
+            let served =
+                journeys.iter().filter(|it| it.chain == name && it.final_ms > Some(began_ms));
+            served.count() as u32 * setup.load(index).interval_ms / 1200
+        }));
+        println!("accepted blocks waited {longest_ms} ms; percent of each rate: {shares:?}");
+        assert!(longest_ms < 60_000, "an accepted block waited too long");
+        let mean = shares.iter().sum::<u32>() / shares.len() as u32;
+        assert!(shares.iter().all(|&share| 2 * share >= mean && share <= 2 * mean));
+
+        let mut counts = vec![paced(world)];
+        for _ in 0..30 {
+            world.run_for(1000).await;
+            counts.push(paced(world));
+        }
+        assert!(counts[0] > 0 && counts[15] == counts[30], "{counts:?}");
+    })
+    .unwrap();
+}
+
+#[test]
+#[ignore = "slow"]
+fn on_slower_machines_every_chain_slows_in_proportion_and_is_free_soon_after() {
+    slow_down(4.0);
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "the run panicked")] // Open bug 360.
+fn on_far_slower_machines_the_chains_with_the_longest_blocks_keep_their_share() {
+    slow_down(8.0);
+}

@@ -125,6 +125,16 @@ fn each_class_is_held_to_its_own_limit_and_fixed_work_takes_what_our_engine_need
 }
 
 #[test]
+fn the_default_genesis_admits_the_whole_target_on_sixteen_cores_and_not_on_eight() {
+    let target = include_str!("../../../../scenarios/full-target.toml");
+    let plan =
+        |text: &str| Script::parse(text).unwrap().plan(100, 2).map(|it| it.setup.chains.len());
+    assert_eq!(plan(target).unwrap(), 300);
+    let refusal = plan(&target.replace("cores = 16", "cores = 8")).unwrap_err().to_string();
+    assert!(refusal.contains("number of workers is 6"), "{refusal}");
+}
+
+#[test]
 fn stated_hardware_sets_the_workers_and_nothing_is_fitted_to_the_load() {
     let plan = |chains: &str| {
         let text = format!("{TWO_CHAINS}[hardware]\ncores = 16").replace("count = 2", chains);
