@@ -1,6 +1,6 @@
 # Bug 41: nothing bounded the cost of the blocks that are included
 
-**Fixed in part.** The bound holds on validators that have the workers that their genesis states. The default genesis now admits the sixty chains, by stating what they need. That is more than most machines have.
+**Fixed.** [Credits](one-credit.md) and lapses have replaced the bound that this page describes, and the default genesis states eight cores. The first fix held only with 157 workers.
 
 ## How it showed
 

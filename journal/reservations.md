@@ -1,3 +1,7 @@
+---
+since: "**Landed** as [one credit](one-credit.md), with another rule for backers."
+---
+
 # The window follows a chain's rate, and reservations wait for lapses
 
 ## The problem

@@ -15,7 +15,7 @@
 mod tests;
 
 use super::limits::{Closed, Limit};
-use crate::context::Context;
+use crate::{context::Context, scheduler::put_off_ms};
 use lattice_protocol::{CREDIT_MS, ChainName, Digest, Serial};
 use lattice_relay::{Chain, Pending};
 use std::{collections::BTreeMap, mem::replace};
@@ -33,8 +33,9 @@ struct Turn {
     open: BTreeMap<Serial, (u64, u64)>,
     /// How long its blocks have lately taken, if any has been approved.
     took_ms: Option<u64>,
-    /// That of its last block.
+    /// The weight and the time of its last block.
     weight_ms: u64,
+    cpu_ms: u32,
     /// How many mean rests it has before it, once none of its blocks is open.
     rest: f64,
 }
@@ -42,7 +43,7 @@ struct Turn {
 impl Turn {
     fn new(chain: &Chain) -> Self {
         let weight_ms = chain.interval_ms.into();
-        Self { open: BTreeMap::new(), took_ms: None, weight_ms, rest: 0.0 }
+        Self { open: BTreeMap::new(), took_ms: None, weight_ms, cpu_ms: 0, rest: 0.0 }
     }
 }
 
@@ -129,7 +130,7 @@ impl Pace {
             let header = &block.header.body;
             let Some(chain) = state.chain(&header.chain) else { continue };
             let turn = self.turns.entry(header.chain.clone()).or_insert_with(|| Turn::new(chain));
-            turn.weight_ms = chain.weight_ms(header);
+            (turn.weight_ms, turn.cpu_ms) = (chain.weight_ms(header), block.cpu_ms);
             turn.rest = rest_after(&header.chain, header.number);
             turn.open.insert(block.serial, (self.clock_ms, turn.weight_ms));
         }
@@ -162,7 +163,9 @@ impl Pace {
             Some(ms) => 2 * ms,
         };
         let prompt_ms = ctx.policy.prompt_ms;
-        let delay_ms = self.delay_ms.min(own_ms).max(prompt_ms);
+        // Short blocks go before long ones, whose chains need more credit for the same rate.
+        let delay_ms = self.delay_ms.min(own_ms).saturating_sub(put_off_ms(turn.cpu_ms.into()));
+        let delay_ms = delay_ms.max(prompt_ms);
         // Until one of its blocks has been approved, nothing shows that there is room for two.
         let most_ms = if turn.took_ms.is_some() { CREDIT_MS } else { turn.weight_ms };
         Credit {

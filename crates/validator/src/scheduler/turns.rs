@@ -10,6 +10,11 @@ const MOST_LENGTH_MS: u64 = 8000;
 /// Hand-ins go before the checks that have been due for less than this.
 const LEAD_MS: u64 = 2000;
 
+/// How much later a check is due for taking this long.
+pub fn put_off_ms(time_ms: u64) -> u64 {
+    (LENGTH_WEIGHT * time_ms).min(MOST_LENGTH_MS)
+}
+
 /// Work that goes ahead of its place for a part of the time, or it could get nothing.
 #[derive(Clone, Copy)]
 pub(super) enum Turn {
@@ -96,7 +101,7 @@ impl Scheduler {
     /// overrun least does, so that endless ones hold up no other.
     fn order(&self, slot: &Slot, due_ms: u64) -> (u64, u64) {
         let terms = slot.task.terms;
-        let length_ms = (LENGTH_WEIGHT * terms.time.ms).min(MOST_LENGTH_MS);
+        let length_ms = put_off_ms(terms.time.ms);
         let overrun = slot.counted_ms.saturating_sub(1) / terms.time.limit_ms();
         (overrun, due_ms + length_ms + self.delay_ms(slot))
     }

@@ -185,7 +185,6 @@ fn on_slower_machines_every_chain_slows_in_proportion_and_is_free_soon_after() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "the run panicked")] // Open bug 360.
 fn on_far_slower_machines_the_chains_with_the_longest_blocks_keep_their_share() {
     slow_down(8.0);
 }

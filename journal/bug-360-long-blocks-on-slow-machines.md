@@ -1,0 +1,22 @@
+# Bug 360: on far slower machines, the chains with the longest blocks get least
+
+**Fixed in part.** No answer was wrong. Those chains now get just half of the mean share, so another draw can fail the tests.
+
+**How it shows.** Sixteen simulated validators with one worker each carry 13 chains, and then all their checks take eight times as long. Three chains have blocks of 0.7 s, which now take 5.6 s.
+Those kept 10 to 15% of their rate where the others kept 34 to 45%, and an accepted block waited 66 s. At four times as long they keep 35 to 40% against 65 to 90%, and the longest wait is 31 s.
+
+**The cause.** A cut credit is one block at a time, so a chain's rate follows how long its block takes. A long block waits about 17 s for its backers, whose hand-ins have a third of a busy worker, and 15 s for its approval. Short checks go before it in both.
+The longest waits are those of second blocks, which were accepted in the first seconds, before anything showed.
+
+| variant, one run each | eight times: longest wait, their share, the others' | four times |
+|---|---|---|
+| as it first landed | 66 s, 10 to 15%, 34 to 45% | 31 s, 35 to 40%, 65 to 90% |
+| a backer with a full queue joins another that has spread the block; left out | 63 s, 15%, 35 to 50% | |
+| an overloaded backer keeps a third of the queue | 54 s, 10 to 15%, 35 to 50% | 31 s, 35 to 40%, 67 to 90%, and under half the mean |
+| **that, and what the scheduler puts a long block off by is taken off its delay** | 55 s, 15 to 20%, 25 to 40% | 31 s, 35 to 40%, 60 to 90% |
+| that, and a chain's own blocks bound its delay at four times, not two | 55 s, 15 to 20%, 29 to 45%, and under half the mean | 31 s, 35 to 40%, 54 to 85% |
+| that, and quick chains rest longer | 55 s, 15 to 20%, 28 to 40%, and refusals lasted over 15 s | the same |
+
+No rule for credits moved the last column, so we take those chains to be held by their backers' queues there. That is not proven.
+
+**The tests** are the two `slower_machines` in `sim/overload`. The factor of eight came first, and has not changed.
