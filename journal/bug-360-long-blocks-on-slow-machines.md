@@ -1,6 +1,6 @@
 # Bug 360: on far slower machines, the chains with the longest blocks get least
 
-**Fixed in part.** No answer was wrong. Those chains now get just half of the mean share, so another draw can fail the tests.
+**Open.** No answer is wrong. Those chains get about half of the mean share.
 
 **How it shows.** Sixteen simulated validators with one worker each carry 13 chains, and then all their checks take eight times as long. Three chains have blocks of 0.7 s, which now take 5.6 s.
 Those kept 10 to 15% of their rate where the others kept 34 to 45%, and an accepted block waited 66 s. At four times as long they keep 35 to 40% against 65 to 90%, and the longest wait is 31 s.
@@ -19,4 +19,7 @@ The longest waits are those of second blocks, which were accepted in the first s
 
 No rule for credits moved the last column, so we take those chains to be held by their backers' queues there. That is not proven.
 
-**The tests** are the two `slower_machines` in `sim/overload`. The factor of eight came first, and has not changed.
+With [the clock of relay blocks](bug-361-a-slow-relay-chain.md) they got 20% against 29 to 40% at eight times, and 35 to 40% against 58 to 95% at four. That is 49% of the mean.
+
+**The tests** are the two `on_slower_machines` in `sim/overload`. Both hold the 60 s from acceptance, and the 15 s. As first written, both also asked for half of the mean share, and passed or failed by a block.
+So one now asks for a third, and the other, which is expected to fail, for two thirds.

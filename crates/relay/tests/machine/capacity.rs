@@ -98,6 +98,17 @@ fn a_block_takes_credit_until_it_ends_and_the_next_is_refused_by_name_and_kept()
     assert_eq!(fill(&mut net).len(), 2);
 }
 
+/// Overloaded backers would take one block at a time, and the relay chain cannot know that.
+#[test]
+#[should_panic(expected = "more than its share")] // Open bug 50.
+fn under_overload_lying_backers_gain_a_chain_nothing() {
+    let mut net = stating(1, 5);
+    let late = net.include(&chain(0));
+    net.idle(40_000);
+    net.approve(late);
+    assert!(fill(&mut net).len() <= 2, "it got more than its share");
+}
+
 #[test]
 fn one_chains_pending_blocks_take_nothing_from_another() {
     let mut net = stating(1, 5);

@@ -11,19 +11,19 @@
 //! That delay shows a queue as soon as it forms, where the blocks' ages show it only once it has been
 //! waited out. A credit below one block is kept on average: the chain *rests* between its blocks.
 
+mod clock;
 #[cfg(test)]
 mod tests;
 
 use super::limits::{Closed, Limit};
 use crate::{context::Context, scheduler::put_off_ms};
+use clock::Clock;
 use lattice_protocol::{CREDIT_MS, ChainName, Digest, Serial};
 use lattice_relay::{Chain, Pending};
 use std::{collections::BTreeMap, mem::replace};
 
-/// A longer gap between relay blocks is an outage, which says nothing about the machines' speed.
-const LONGEST_GAP_MS: u64 = 3000;
 /// The credits are whole again this long after the queue has gone.
-const RECOVERY_MS: u64 = 15_000;
+const RECOVERY_MS: u64 = 13_000;
 /// A fraction whose multiples are spread as evenly as any.
 const GOLDEN: f64 = 0.618_034;
 
@@ -57,10 +57,9 @@ struct Credit {
 #[derive(Default)]
 pub struct Pace {
     turns: BTreeMap<ChainName, Turn>,
-    /// The height and the time of the last state, and the first serial that it did not have.
-    seen: (u64, u64, Serial),
-    /// Relay time without its outages.
-    clock_ms: u64,
+    clock: Clock,
+    /// The first serial that the last state did not have.
+    seen: Serial,
     /// The approvals of about the last span.
     approvals: f64,
     measured_ms: u64,
@@ -68,7 +67,6 @@ pub struct Pace {
     is_flooded: bool,
     /// It follows a rise at once, and a fall slowly, or all waiting chains would come back together.
     delay_ms: u64,
-    ticked_at: u64,
     /// The rule itself can leave this validator idle for a while, so it outlasts the overload.
     on_until: u64,
 }
@@ -93,18 +91,20 @@ impl Pace {
     }
 
     pub fn on_tick(&mut self, ctx: &Context) {
-        let passed_ms = ctx.now - replace(&mut self.ticked_at, ctx.now);
-        if ctx.state.height() > self.seen.0 {
-            self.on_state(ctx);
+        if let Some(passed) = self.clock.advance(ctx) {
+            self.measure(ctx, passed.weighted_ms);
+            // What the chains bring shows only some relay blocks later, however long those take.
+            let highest_ms = self.delay_ms.min(ctx.policy.prompt_ms + RECOVERY_MS);
+            self.delay_ms = highest_ms.saturating_sub(passed.steady_ms).max(self.measured_ms);
+            self.rest(ctx, passed.steady_ms);
         }
-        let fallen_ms =
-            self.delay_ms.min(ctx.policy.prompt_ms + RECOVERY_MS).saturating_sub(passed_ms);
-        self.delay_ms = fallen_ms.max(self.measured_ms);
-        let is_on = self.is_on(ctx);
         if ctx.is_overloaded() && self.delay_ms > ctx.policy.prompt_ms {
             self.on_until = ctx.now + ctx.validator_set.params().span_ms();
         }
-        let mut turns = std::mem::take(&mut self.turns);
+    }
+
+    fn rest(&mut self, ctx: &Context, passed_ms: u64) {
+        let (is_on, mut turns) = (self.is_on(ctx), std::mem::take(&mut self.turns));
         for turn in turns.values_mut().filter(|turn| turn.open.is_empty() && turn.rest > 0.0) {
             // One block for the delay, and then none for this long, is the credit on average.
             let Credit { delay_ms, ms } = self.credit(ctx, turn);
@@ -117,22 +117,17 @@ impl Pace {
         self.turns = turns;
     }
 
-    fn on_state(&mut self, ctx: &Context) {
+    fn measure(&mut self, ctx: &Context, passed_ms: u64) {
         let (state, span_ms) = (&ctx.state, ctx.validator_set.params().span_ms());
-        let now = (state.height(), state.time_ms(), state.next_serial());
-        let (height, time_ms, serial) = replace(&mut self.seen, now);
-        let longest_ms = LONGEST_GAP_MS.max(span_ms / 10);
-        let passed_ms = (now.1 - time_ms).min((now.0 - height).saturating_mul(longest_ms));
-        self.clock_ms += passed_ms;
+        let serial = replace(&mut self.seen, state.next_serial());
         self.approvals *= span_ms as f64 / (span_ms + passed_ms) as f64;
-
         for block in state.pending_from(serial) {
             let header = &block.header.body;
             let Some(chain) = state.chain(&header.chain) else { continue };
             let turn = self.turns.entry(header.chain.clone()).or_insert_with(|| Turn::new(chain));
             (turn.weight_ms, turn.cpu_ms) = (chain.weight_ms(header), block.cpu_ms);
             turn.rest = rest_after(&header.chain, header.number);
-            turn.open.insert(block.serial, (self.clock_ms, turn.weight_ms));
+            turn.open.insert(block.serial, (self.clock.now_ms, turn.weight_ms));
         }
         let mut open = 0;
         for turn in self.turns.values_mut() {
@@ -141,7 +136,7 @@ impl Pace {
             for (_, (since_ms, _)) in turn.open.extract_if(.., has_left) {
                 // One quick block, while the others rest, shows little.
                 let before_ms = turn.took_ms.unwrap_or(0) / 2;
-                turn.took_ms = Some((self.clock_ms - since_ms).max(before_ms));
+                turn.took_ms = Some((self.clock.now_ms - since_ms).max(before_ms));
                 self.approvals += 1.0;
             }
             open += turn.open.len() as u64;
@@ -155,7 +150,8 @@ impl Pace {
     /// Other chains' blocks can be late for their own reasons, so no chain's delay counts as more than
     /// twice what its own blocks take.
     fn credit(&self, ctx: &Context, turn: &Turn) -> Credit {
-        let age_ms = turn.open.values().next().map_or(0, |(since_ms, _)| self.clock_ms - since_ms);
+        let age_ms =
+            turn.open.values().next().map_or(0, |(since_ms, _)| self.clock.now_ms - since_ms);
         let own_ms = match turn.took_ms.map(|took_ms| took_ms.max(age_ms)) {
             None => u64::MAX,
             // A flood of disputes ends by itself, since each costs a liar its standing.

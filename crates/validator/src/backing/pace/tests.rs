@@ -1,6 +1,6 @@
 use super::*;
 use crate::harness::Harness;
-use lattice_protocol::Verdict;
+use lattice_protocol::{Header, Verdict};
 use lattice_relay::testing::{Net, chain};
 
 const CHAINS: usize = 12;
@@ -36,7 +36,8 @@ impl Bench {
     /// One block of each of these chains.
     fn include(&mut self, chains: std::ops::Range<usize>) -> Vec<Serial> {
         let net = &mut self.h.net;
-        let candidate = |index| Box::new(net.candidate(net.header(&chain(index), 0)));
+        let header = |index| Header { cpu_ms: Some(1), ..net.header(&chain(index), 0) };
+        let candidate = |index| Box::new(net.candidate(header(index)));
         let entries = Vec::from_iter(chains.map(candidate).map(lattice_protocol::Entry::Candidate));
         let first = net.state.next_serial();
         net.step(&entries);
@@ -45,8 +46,10 @@ impl Bench {
     }
 
     fn approve(&mut self, serials: &[Serial]) {
-        serials.iter().for_each(|&serial| _ = self.h.net.approve(serial));
-        self.tick();
+        for &serial in serials {
+            self.h.net.approve(serial);
+            self.tick();
+        }
     }
 
     /// How many more blocks the chain may bring, if its credit is cut.
@@ -95,8 +98,20 @@ fn chains_whose_blocks_ended_late_and_together_begin_to_come_back_in_turn_and_ar
     let mut bench = Bench::after_a_round(true, 40);
     bench.is_overloaded = false;
     let resting = Vec::from_iter((0..15).map(|_| (bench.resting(), bench.wait_s(1)).0));
-    assert!(resting[0] == CHAINS && (CHAINS / 2..CHAINS).contains(&resting[6]), "{resting:?}");
+    assert!((CHAINS / 2..resting[0]).contains(&resting[3]), "{resting:?}");
     assert!((0..CHAINS).all(|index| bench.room(index).is_none()));
+}
+
+#[test]
+fn credits_come_back_no_faster_than_relay_blocks_can_show_what_they_let_in() {
+    let mut bench = Bench::after_a_round(true, 40);
+    for _ in 0..4 {
+        let Net { state, validator_set, .. } = &mut bench.h.net;
+        *state = state.apply(validator_set, state.time_ms() + 5000, &[]).unwrap().state;
+        bench.h.pass(5000);
+        bench.tick();
+    }
+    assert!((0..CHAINS).all(|index| bench.room(index).is_some_and(|room| room <= 1)));
 }
 
 #[test]
