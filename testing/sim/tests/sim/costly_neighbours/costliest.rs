@@ -7,7 +7,11 @@ use lattice_relay::machines_for;
 use lattice_sim::Setup;
 use std::cell::Cell;
 
-/// False disputes come when every chain has long had all that it may have pending.
+/// Chains whose short blocks keep to their time, and so can pause the others'.
+const QUICK_CHAINS: usize = 2;
+const QUICK_MS: u32 = 480;
+const QUICK_INTERVAL_MS: u32 = 3000;
+/// The last blow comes when every chain has long had all that it may have pending.
 const BLOW_TICK: u64 = 150;
 const BUNDLE_BYTES: u32 = 2000;
 
@@ -15,7 +19,7 @@ const BUNDLE_BYTES: u32 = 2000;
 enum Blow {
     /// Each liar accuses another block, and then does not vote.
     FalseDisputes,
-    /// The last chain's blocks are invalid.
+    /// From then on the first chain's blocks are invalid.
     InvalidBlocks,
 }
 
@@ -43,8 +47,8 @@ impl Grant {
     }
 }
 
-/// As many chains as a genesis takes that truthfully states so many workers.
-fn filled(workers: u32, grant: Grant, mut setup: Setup) -> Setup {
+/// As many chains as a genesis takes that truthfully states so many workers, and then the `quick`.
+fn filled(workers: u32, grant: Grant, quick: usize, mut setup: Setup) -> Setup {
     setup.machines = Machines { workers, ..Machines::default() };
     setup.hardware.as_mut().unwrap().checkers = workers as usize;
     let allowance = Allowance {
@@ -54,10 +58,13 @@ fn filled(workers: u32, grant: Grant, mut setup: Setup) -> Setup {
         burst: 16,
         module_quota: 0,
     };
-    let needs =
-        |count| machines_for(Thresholds::new(setup.validators.into()), vec![allowance; count]);
+    let reservation = Reservation::full(QUICK_MS);
+    let quick = vec![Allowance { reservation, interval_ms: QUICK_INTERVAL_MS, ..allowance }; quick];
+    let thresholds = Thresholds::new(setup.validators.into());
+    let needs = |count| machines_for(thresholds, [vec![allowance; count], quick.clone()].concat());
     let chains = (1..).take_while(|&count| needs(count).workers <= workers).last().unwrap();
     add_hostile_chains(&mut setup, chains, load(grant.interval_ms, BUNDLE_BYTES, 0.0));
+    add_hostile_chains(&mut setup, quick.len(), load(QUICK_INTERVAL_MS, BUNDLE_BYTES, 0.0));
     setup
 }
 
@@ -90,22 +97,30 @@ fn longest_life_at(
     cost_ms: u64,
     blow: Blow,
 ) -> u64 {
-    let setup = filled(workers, grant, with_liars(validators, &[BackInvalid, NoShow]));
+    let setup =
+        filled(workers, grant, QUICK_CHAINS, with_liars(validators, &[BackInvalid, NoShow]));
     let liars = crate::play::third(&setup);
-    let (chains, mut life_ms) = (0..setup.chains.len(), 0);
+    let (chains, mut life_ms) = (0..setup.chains.len() - QUICK_CHAINS, 0);
+    let quick = chains.end..setup.chains.len();
+    // A chain whose block lapses has none included later.
+    let invalid_from = if cost_ms > 2 * u64::from(grant.cpu_ms) { 0 } else { BLOW_TICK };
     println!("{workers} workers, {} chains of {grant:?}, {cost_ms} ms, {blow:?}", chains.end);
     simulate(&setup, async |world| {
         world.run_heights(3).await;
         allow_all(world, chains.clone(), grant.limits, Some(grant.cpu_ms)).await;
+        allow_all(world, quick.clone(), Limits::default(), Some(QUICK_MS)).await;
         let is_struck = Cell::new(false);
         let attack = |world: &World, tick: u64| {
             for chain in chains.clone().filter(|_| tick.is_multiple_of(5)) {
-                let is_invalid = blow == Blow::InvalidBlocks && chain + 1 == chains.end;
+                let is_invalid = blow == Blow::InvalidBlocks && chain == 0 && tick >= invalid_from;
                 smuggle(world, chain, is_invalid.then_some(Flaw::WrongHead), cost_ms);
                 // The honest backers are kept busy as well.
                 let producer = &world.producers[chain];
                 let junk = make(world, chain, producer.tip(), Some(Flaw::WrongHead), cost_ms);
                 producer.hand_in_to(&junk, (liars..validators).collect());
+            }
+            for chain in quick.clone().filter(|_| tick.is_multiple_of(5)) {
+                smuggle(world, chain, None, QUICK_MS.into());
             }
             if blow == Blow::FalseDisputes && tick >= BLOW_TICK && tick.is_multiple_of(20) {
                 accuse_all(world, liars);
@@ -183,7 +198,7 @@ fn a_larger_network_lapses_all_that_it_admits_in_time_if_two_blocks_are() {
 #[ignore = "slow"]
 fn a_flood_of_false_disputes_on_one_chains_costliest_blocks_ends_in_time() {
     let grant = Grant { interval_ms: 1000, ..Grant::longest(caps()) };
-    let mut setup = filled(4, grant, with_liars(58, &[BackInvalid, NoShow]));
+    let mut setup = filled(4, grant, 0, with_liars(58, &[BackInvalid, NoShow]));
     (setup.soundness_bits, setup.period_heights) = (1, 30);
     let (liars, mut life_ms) = (crate::play::third(&setup), 0);
     simulate(&setup, async |world| {
