@@ -70,4 +70,5 @@ The machine was never idle, so some of the 1.9 may be its neighbours. The benchm
 ## Not measured
 
 The benchmark was calibrated on that one processor. It stays in the cache, so it does not see neighbours that thrash memory. Those have slowed runs by up to 1.9 times, which a backer would decline.
+On real processes, `hostile-owners` passed once, with a p99 of 3.7 s. Four later runs, after the calibration and on cores that other work saturated, gave 56 s and 14 s or did not end in time. No quiet run has told the two causes apart.
 No lapse has been played on more than 58 validators.
