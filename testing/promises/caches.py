@@ -30,7 +30,8 @@ def stored_blocks(net: Net, count: int) -> list[str]:
     gateway, blocks = net.gateway("a"), ["00" * 32]
     for number in range(count + 1):
         # A large final block would keep `chunks_missing` above 0 by itself. The others share the chain's credit.
-        block = post(net, net.rng.randbytes(200_000 if number else 5), blocks[-1], "&cpu_ms=250" if number else "&wait=final")
+        query = "&cpu_ms=250" if number else "&wait=final"
+        block = post(net, net.rng.randbytes(200_000 if number else 5), blocks[-1], query)
         assert block
         blocks.append(block)
     until = net.now() + 30

@@ -46,7 +46,9 @@ impl Drop for Site {
 
 impl Site {
     pub fn new() -> Self {
-        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        // A post may wait for a minute, and one that was given up and repeated would be a new block.
+        let http = reqwest::blocking::Client::builder().timeout(Duration::from_secs(90));
+        let http = http.no_proxy().build().unwrap();
         Self { folder: tempfile::tempdir().unwrap(), old: LazyLock::new(first_release), http }
     }
 

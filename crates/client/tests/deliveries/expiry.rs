@@ -4,7 +4,7 @@ use crate::network::{Network, PRODUCER, Request};
 use axum::{Json, Router, body::Body, http::Uri, response::IntoResponse};
 use lattice_client::{
     Code,
-    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage, Voucher},
 };
 use lattice_protocol::{BlockId, Tip};
 use parking_lot::Mutex;
@@ -33,6 +33,11 @@ impl Gateway {
                 }
                 ["chains", _, "proof"] => {
                     Json(net.chain_proof(&info, heights.lock().next().unwrap())).into_response()
+                }
+                ["chains", _, "voucher"] => {
+                    let proof = net.chain_proof(&info, heights.lock().next().unwrap());
+                    let chain = Some(proof.chain.digest());
+                    Json(Voucher { height: proof.height(), chain }).into_response()
                 }
                 ["chains", _, "held"] => Json([(); 0]).into_response(),
                 ["chains", _] => Json(info).into_response(),

@@ -37,7 +37,8 @@ fn assert_another_chain_goes_on(
 ) {
     add_chains(&mut setup, 1, load(2000, 2000, 0.0));
     // Some are spare, since not every group has two liars.
-    let hostile = add_hostile_chains(&mut setup, chains + 3, load(2000, USUAL_BUNDLE_BYTES, 0.0));
+    // At this interval a chain's credit holds 16 blocks.
+    let hostile = add_hostile_chains(&mut setup, chains + 3, load(1875, USUAL_BUNDLE_BYTES, 0.0));
     setup.defects = hostile.clone().map(|chain| (chain, defect)).collect();
     simulate(&setup, async |world| {
         world.run_heights(3).await;
