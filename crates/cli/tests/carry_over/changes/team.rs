@@ -6,7 +6,7 @@ use crate::{
     site::Site,
 };
 use serde_json::Value;
-use std::{process::Command, thread::sleep, time::Duration};
+use std::{process::Command, sync::Mutex, thread::sleep, time::Duration};
 
 /// Blocks that are posted and not final. The chain's rate is two a second at most.
 const AHEAD: u64 = 8;
@@ -105,29 +105,44 @@ impl<'a> Team<'a> {
         "asleep"
     }
 
+    /// The blocks, by number and id, for which `check` is true. Reads wait for relay blocks, so several run at once.
+    fn count(&self, check: impl Fn(usize, &str) -> bool + Sync) -> usize {
+        const THREADS: usize = 6;
+        let share = &|first| {
+            let blocks = (1..).zip(&self.ids).skip(first).step_by(THREADS);
+            blocks.filter(|(number, id)| check(*number, id)).count()
+        };
+        std::thread::scope(|scope| {
+            let all = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
+            all.into_iter().map(|it| it.join().unwrap()).sum()
+        })
+    }
+
     /// By the id that the team was given, and through `validator` of the last epoch.
     pub fn expect_each_bundle_final_once(&self, validator: &str) {
-        let (site, mut twins, mut epochs) = (self.site, 0, [0; 3]);
-        for (number, id) in (1..).zip(&self.ids) {
+        let (site, epochs) = (self.site, Mutex::new([0; 3]));
+        let twins = self.count(|number, id| {
+            let file = format!("proof-{number}.json");
             let status = site.json(&format!("{}/v1/blocks/{id}?wait_ms=25000", self.url));
             assert_eq!((&status["stage"], &status["number"]), (&"final".into(), &number.into()));
             let now = status["id"].as_str().unwrap();
-            assert_eq!(status["replaces"].as_str(), (now != id).then_some(id.as_str()));
-            twins += usize::from(now != id);
+            assert_eq!(status["replaces"].as_str(), (now != id).then_some(id));
             assert_eq!(eventually("a repeat", || self.post(number, ""))["id"], now);
             for server in [&self.url, validator] {
                 let bundle = site.answer(&format!("{server}/v1/blocks/{now}/bundle"));
                 assert_eq!(bundle, (200, format!("bundle {number}")), "{server}");
                 let proof = site.json(&format!("{server}/v1/chains/busy/final/{number}"));
-                epochs[proof["links"].as_array().map_or(0, Vec::len)] += 1;
-                site.write("proof.json", proof);
-                site.run(&format!("new verify {FIRST} --block {now} proof.json"));
+                epochs.lock().unwrap()[proof["links"].as_array().map_or(0, Vec::len)] += 1;
+                site.write(&file, proof);
+                site.run(&format!("new verify {FIRST} --block {now} {file}"));
             }
             let short = site.json(&format!("{validator}/v1/blocks/{now}/proof?since=3"));
             assert!(short["links"].is_null(), "{short}");
-            site.write("proof.json", short);
-            site.run(&format!("new verify --genesis 0/3/genesis.json --block {now} proof.json"));
-        }
+            site.write(&file, short);
+            site.run(&format!("new verify --genesis 0/3/genesis.json --block {now} {file}"));
+            now != id
+        });
+        let epochs = epochs.into_inner().unwrap();
         let tip = site.json(&format!("{validator}/v1/chains/busy"))["included"]["number"].take();
         assert_eq!(tip, self.ids.len());
         assert!(
@@ -157,15 +172,15 @@ impl<'a> Team<'a> {
         // Nor does one that has lost its disk take the old ids of stored blocks for losers.
         self.start(FIRST, "empty");
         eventually("it has crossed", || self.site.path("empty/epoch-3").exists().then_some(()));
-        let mut found = 0;
-        for (number, id) in (1..).zip(&self.ids) {
+        let found = self.count(|number, id| {
             let (code, status) = self.site.answer(&format!("{}/v1/blocks/{id}", self.url));
             assert!(code == 410 || status.contains(r#""stage":"final""#), "{status}");
-            if status.contains("replaces") && number < self.ids.len() {
-                found += 1;
+            let is_found = status.contains("replaces") && number < self.ids.len();
+            if is_found {
                 assert_eq!(eventually("a repeat", || self.post(number + 1, ""))["stage"], "final");
             }
-        }
+            is_found
+        });
         assert!(found > 0, "no twin was found by its bundle");
         self.gateway = None;
     }
