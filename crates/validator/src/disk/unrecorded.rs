@@ -3,7 +3,10 @@
 //! Nothing else would tell a new disk of them. The list is not saved: a start takes every chunk whose
 //! block is not final for one, and the reading of the records then strikes most of them out.
 
-use crate::disk::chunks::{Chunks, SPARE_TICKS};
+use crate::disk::{
+    chunks::{Chunks, SPARE_TICKS},
+    index::ChunkIndex,
+};
 use lattice_protocol::BlockId;
 use lattice_relay::Record;
 use parking_lot::Mutex;
@@ -41,6 +44,13 @@ impl Unrecorded {
             all.remove(&block);
         }
         newest
+    }
+}
+
+impl ChunkIndex {
+    /// Each with the tick of its saving, newest first.
+    pub fn unrecorded_blocks(&self) -> Vec<(u64, BlockId)> {
+        self.unrecorded.sift(|block| self.is_or_was_here(block) && !self.is_final(block))
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! Operators wipe the next validator once repair is done, and any start may be on an old copy of the
 //! disk. So "done" waits until every vote of an earlier run has lapsed. Each block that such a vote
-//! helped to save is pending by then, or has a record.
+//! helped to save is pending by then, or has a record, or is in a peer's [list](lists).
 
+mod lists;
 mod progress;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use crate::{
 use lattice_policy::Backoff;
 use lattice_protocol::BlockId;
 use lattice_relay::{Pending, Record};
+use lists::Lists;
 use progress::Start;
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
 
@@ -63,7 +65,9 @@ struct Gap {
     first_tick: u64,
     /// Two thirds have signed for it, so no denial shows that it is not owed.
     is_sure: bool,
-    /// `None` if the block was pending, or its chunk was damaged.
+    /// Only a peer's list names it.
+    is_listed: bool,
+    /// `None` if the block was pending or listed, or its chunk was damaged.
     page: Option<u64>,
     /// Higher is newer.
     place: u64,
@@ -85,6 +89,10 @@ fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
 pub struct Repair {
     pub ledger: Ledger,
     start: Start,
+    /// While a disk that has lost data works off its peers' lists.
+    lists: Option<Lists>,
+    /// This validator's own, and the height at which it was made.
+    own_list: (u64, Vec<BlockId>),
     gaps: BTreeMap<BlockId, Gap>,
     gaps_seen: u64,
     /// The page that is being opened.
@@ -111,6 +119,8 @@ impl Default for Repair {
         Self {
             ledger: Ledger::default(),
             start: Start::default(),
+            lists: None,
+            own_list: (0, Vec::new()),
             gaps: BTreeMap::new(),
             gaps_seen: 0,
             opening: None,
@@ -185,6 +195,9 @@ impl Repair {
             due_at,
             ..Gap::default()
         });
+        if std::mem::take(&mut gap.is_listed) {
+            (gap.page, gap.rounds) = (page, 0);
+        }
         gap.has_lapsed &= record.tick <= gap.tick;
         gap.first_tick = gap.first_tick.min(record.tick);
         (gap.tick, gap.is_sure) = (gap.tick.max(record.tick), gap.is_sure || record.is_ruled);
@@ -240,6 +253,9 @@ impl Repair {
         if let Restored(bytes) = outcome {
             self.budget.charge(ctx.now, price_ms(ctx, bytes));
             ctx.meters.chunks_restored.inc();
+            if gap.is_listed {
+                ctx.disk.chunks.unrecorded.note(block, gap.tick);
+            }
         }
         let is_damaged = ctx.disk.chunks.lost_until(&block).is_some();
         let is_hopeless = match outcome {
@@ -271,6 +287,7 @@ impl Repair {
             // Any other failure says nothing about the block, however often it comes.
             let backoff = Backoff::new(ctx.policy.answer_ms, ctx.policy.silence_ms);
             gap.due_at = ctx.now + backoff.pause_ms(gap.tries);
+            gap.rounds = gap.rounds.max((gap.is_listed && is_used_up).into());
             (gap.tries, gap.restoring) = ((gap.tries + 1).min(TRIES - 1), false);
             self.gaps.insert(block, gap);
         }
@@ -340,6 +357,7 @@ impl Repair {
             }
         }
         self.open_a_page(ctx);
+        self.settle_lists(ctx);
         self.restore(ctx);
         self.conclude(ctx);
     }

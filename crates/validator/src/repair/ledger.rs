@@ -54,6 +54,11 @@ impl Ledger {
         self.read >= Some(end) && self.holes.is_empty()
     }
 
+    /// Whether this run has listed its unrecorded chunks.
+    pub fn has_begun(&self) -> bool {
+        self.read.is_some()
+    }
+
     /// Whether the newest have been read, even if some old ones are still sought.
     pub fn is_current(&self, ctx: &Context) -> bool {
         self.read >= Some(ctx.state.records().end())

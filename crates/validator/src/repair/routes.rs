@@ -19,6 +19,10 @@ impl Recovery {
                 serving::on_ask_pages(ctx, &mut reads.server, from, number)
             }
             Message::Pages(pages) => self.repair.ledger.on_pages(ctx, from, pages),
+            Message::AskUnrecorded { tick } => self.repair.on_ask_unrecorded(ctx, from, tick),
+            Message::Unrecorded { tick, height, blocks } => {
+                self.repair.on_unrecorded(from, (tick, height), &blocks)
+            }
             Message::AskProofs(queries) => {
                 serving::on_ask_proofs(ctx, &mut reads.server, from, queries)
             }

@@ -39,9 +39,7 @@ impl HeldVotes {
         if !ctx.synced() || self.is_signing || std::mem::replace(&mut self.tick, tick) == tick {
             return;
         }
-        let all =
-            chunks.unrecorded.sift(|block| chunks.is_or_was_here(block) && !chunks.is_final(block));
-        let due = all.into_iter().filter(|(saved, block)| {
+        let due = chunks.unrecorded_blocks().into_iter().filter(|(saved, block)| {
             is_due(block, tick, tick.saturating_sub(*saved))
                 && ctx.state.pending_block(block).is_none()
         });

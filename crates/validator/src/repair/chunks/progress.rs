@@ -1,6 +1,6 @@
 //! What repair tells the operator, and when it calls a disk intact again.
 
-use super::Repair;
+use super::{Lists, Repair};
 use crate::{
     Progress,
     context::{Context, HeightAnswer},
@@ -27,6 +27,10 @@ pub(super) enum Start {
 }
 
 impl Start {
+    pub fn over(ctx: &Context) -> Self {
+        Self::Over { tick: ctx.state.tick(), end: ctx.state.records().end(), at: ctx.now }
+    }
+
     pub fn has_lapsed(&self) -> bool {
         matches!(self, Self::Over { .. })
     }
@@ -59,7 +63,7 @@ impl Repair {
         for (block, gap) in &self.gaps {
             // A chunk that has come keeps its gap until that is due.
             if gap.restoring || !ctx.disk.chunks.lasts(block, gap.tick) {
-                let is_sure = gap.is_sure || gap.page.is_none();
+                let is_sure = gap.is_sure || gap.page.is_none() && !gap.is_listed;
                 add(is_sure.into(), (!is_sure && gap.first_tick <= last).into(), gap.rounds);
             }
         }
@@ -82,7 +86,8 @@ impl Repair {
             }
             _ => (all.untried, all.scarce),
         };
-        let is_unread = !matches!(self.start, Start::Over { end, .. } if self.ledger.has_read(end));
+        let is_unread = !matches!(self.start, Start::Over { end, .. } if self.ledger.has_read(end))
+            || self.lists.is_some() && in_doubt == 0;
         let missing = (all.sure + untried + u64::from(is_unread)).max(lost) + in_doubt;
         let (unsure, restored) =
             (all.untried + all.scarce - untried, ctx.meters.chunks_restored.get());
@@ -112,8 +117,8 @@ impl Repair {
                 self.start = Start::Voted(ctx.state.tick() + 1);
             }
             Start::Voted(tick) if ctx.state.has_lapsed(*tick) => {
-                let (tick, end) = (ctx.state.tick(), ctx.state.records().end());
-                self.start = Start::Over { tick, end, at: ctx.now };
+                self.lists = (!(ctx.disk.is_intact)()).then(|| Lists::new(*tick));
+                self.start = Start::over(ctx);
             }
             _ => {}
         }

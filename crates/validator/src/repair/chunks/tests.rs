@@ -100,6 +100,14 @@ impl Rig {
         self.h.net.tick(ticks);
         self.h.follow();
         self.pass(0);
+        // Nobody has a chunk without a record.
+        self.pass(0);
+        for (_, sent) in self.h.sent() {
+            if let Message::AskUnrecorded { tick } = sent {
+                (1..3).for_each(|peer| self.repair.on_unrecorded(peer, (tick, 0), &[]));
+                self.pass(0);
+            }
+        }
     }
 
     fn end(&mut self, block: BlockId, outcome: Outcome) {

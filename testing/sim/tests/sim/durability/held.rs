@@ -26,6 +26,33 @@ fn it_needs_no_backer_and_outlasts_every_disk() {
     .unwrap();
 }
 
+/// Bug 521. Three of four hold it. One loses its disk and one is paused, so the third cannot make a record.
+#[test]
+fn a_new_disk_is_not_done_while_a_slow_holder_keeps_it_from_having_a_record() {
+    simulate(&Setup::new(461, 4), async |world| {
+        world.run_heights(2).await;
+        let truth = orphan(world);
+        (0..3).for_each(|to| spread(world, &truth, 3, to));
+        world.run_for(500).await;
+        world.require((0..3).all(|one| world.holds(one, &truth)), "it is saved");
+        wipe(world, 0);
+        let votes = |world: &World| world.handle(0).is_some_and(|one| one.status().synced);
+        world.expect("its fence ends", 5000, votes).await;
+        world.machine(1).pause();
+        for _ in 0..120 {
+            world.run_for(1000).await;
+            world.require(!is_done(world, 0), "it is not done without its chunk");
+        }
+        let records = world.handle(0).unwrap().state().records().end();
+        world.require(records == 0, "the block has no record");
+        world.machine(1).resume();
+        world.expect("its repair is done", 60_000, |world| is_done(world, 0)).await;
+        replace_in_turn(world, 1..3).await;
+        world.expect_intact(3, &truth).await;
+    })
+    .unwrap();
+}
+
 #[test]
 fn a_power_cut_makes_no_holder_forget_that_it_has_no_record() {
     simulate(&Setup::new(461, 4), async |world| {

@@ -81,6 +81,9 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
         let before = world.machine(VICTIM).disk.used_bytes();
         packets.into_iter().for_each(|packet| _ = world.net().inject(packet));
         forge_for(world, &send, 45_000, |_| false).await;
+        let records = world.handle(VICTIM).unwrap().state().records().end();
+        let is_tried = matches!(signer, Some(Signer::Producer)) && bundle_bytes <= MAX_BUNDLE_BYTES;
+        eprintln!("DBG records {records} {is_tried}");
         grown = world.machine(VICTIM).disk.used_bytes().saturating_sub(before);
     })
     .unwrap();

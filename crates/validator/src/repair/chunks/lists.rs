@@ -1,0 +1,103 @@
+//! Bug 521. A block that a lost disk signed for has no record while too many of its other holders are slow.
+//!
+//! Any quorum has an honest one of them. So once its old votes have lapsed, a disk that has lost data
+//! asks which chunks have no record yet. It is done only when it has restored or disproved all that
+//! a quorum names. Each list is worked off a little at a time, so a liar's holds up only itself.
+
+use super::{Gap, Repair, Start};
+use crate::{context::Context, peers::Budget, wire::Message};
+use lattice_net::To;
+use lattice_protocol::{BlockId, ValidatorIndex};
+use std::collections::BTreeMap;
+
+/// The newest so many. That is minutes of every chain's highest rate.
+const MOST_LISTED: usize = 4096;
+/// Of each list.
+const TRIED_AT_ONCE: usize = 2;
+const LIST_PRICE_US: u64 = 500_000;
+
+pub(super) struct Lists {
+    /// The last that an old vote may name.
+    tick: u64,
+    ask_at: u64,
+    /// The height of each peer's state, and what is left of its list.
+    answers: BTreeMap<ValidatorIndex, (u64, Vec<BlockId>)>,
+}
+
+impl Lists {
+    pub fn new(tick: u64) -> Self {
+        Self { tick, ask_at: 0, answers: BTreeMap::new() }
+    }
+}
+
+impl Repair {
+    /// It answers only once it signs for `tick` no more, and knows which of its chunks have records.
+    pub fn on_ask_unrecorded(&mut self, ctx: &mut Context, from: ValidatorIndex, tick: u64) {
+        if !(ctx.synced() && ctx.state.has_lapsed(tick) && self.ledger.has_begun()) {
+            return;
+        }
+        if !ctx.peers.spend(from, Budget::Repair, LIST_PRICE_US, ctx.now) {
+            return ctx.meters.dropped("peer_over_budget");
+        }
+        let height = ctx.state.height();
+        if self.own_list.0 != height {
+            let all = ctx.disk.chunks.unrecorded_blocks().into_iter().map(|(_, block)| block);
+            let loose = all.filter(|block| ctx.state.pending_block(block).is_none());
+            self.own_list = (height, loose.take(MOST_LISTED).collect());
+        }
+        let blocks = self.own_list.1.clone();
+        ctx.send(To::One(from), &Message::Unrecorded { tick, height, blocks });
+    }
+
+    pub fn on_unrecorded(
+        &mut self,
+        from: ValidatorIndex,
+        (tick, height): (u64, u64),
+        blocks: &[BlockId],
+    ) {
+        if let Some(lists) = self.lists.as_mut().filter(|lists| lists.tick == tick) {
+            let blocks = blocks[..blocks.len().min(MOST_LISTED)].to_vec();
+            lists.answers.entry(from).or_insert((height, blocks));
+        }
+    }
+
+    pub(super) fn settle_lists(&mut self, ctx: &mut Context) {
+        let Some(Lists { tick, ask_at, answers }) = &mut self.lists else { return };
+        let (tick, mut settled) = (*tick, 1);
+        if ctx.now >= *ask_at {
+            *ask_at = ctx.now + ctx.policy.resend_ms;
+            let owes = |peer: &_| *peer != ctx.me && !answers.contains_key(peer);
+            let to = To::Some(ctx.thresholds().indices().filter(owes).collect());
+            ctx.send(to, &Message::AskUnrecorded { tick });
+        }
+        let is_settled = |block: &mut BlockId| {
+            ctx.disk.chunks.lasts(block, tick)
+                || ctx.state.pending_block(block).is_some()
+                || self.given_up.get(block).is_some_and(|given_up| given_up.0 >= tick)
+        };
+        for (height, blocks) in answers.values_mut() {
+            while blocks.pop_if(is_settled).is_some() {}
+            // What the peer has left out is pending or has a record at its height.
+            settled += usize::from(blocks.is_empty() && ctx.state.height() >= *height);
+            for &block in blocks.iter().rev().take(TRIED_AT_ONCE) {
+                if !is_settled(&mut { block }) {
+                    self.gaps_seen += 1;
+                    self.gaps.entry(block).or_insert(Gap {
+                        tick,
+                        first_tick: tick,
+                        is_listed: true,
+                        // First come, first tried.
+                        place: u64::MAX - self.gaps_seen,
+                        due_at: ctx.now + ctx.policy.answer_ms,
+                        ..Gap::default()
+                    });
+                }
+            }
+        }
+        if settled >= ctx.thresholds().quorum() || tick < ctx.state.floor().tick {
+            self.lists = None;
+            self.gaps.retain(|_, gap| !gap.is_listed);
+            self.start = Start::over(ctx);
+        }
+    }
+}
