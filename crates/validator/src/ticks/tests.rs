@@ -88,3 +88,19 @@ fn held_votes_begin_after_a_whole_tick_grow_rare_and_meet_those_of_younger_holde
         assert!(ticks(0).filter(|&tick| tick >= saved + 2).all(|tick| younger.contains(&tick)));
     }
 }
+
+/// Bug 542.
+#[test]
+fn a_validator_that_runs_through_a_stall_lets_the_old_votes_lapse_before_the_clock_counts_it() {
+    let (mut h, mut ticker) = (Harness::new(4), Ticker::default());
+    let step_ms = h.ctx.validator_set.params().clock_step_ms();
+    for _ in 0..200 {
+        pass(&mut h, &mut ticker, step_ms);
+    }
+    let settling = 2 * lattice_protocol::VOTE_TICKS + 1;
+    for number in 1..=settling {
+        step(&mut h, &mut ticker, Attestation::Tick { number });
+        let is_clock = |(_, it): &(_, _)| matches!(it, Attestation::Clock { .. });
+        assert_eq!(pass(&mut h, &mut ticker, 5000).iter().any(is_clock), number == settling);
+    }
+}

@@ -13,6 +13,9 @@ pub(super) const GRAINS: u64 = 32;
 /// from before it have made their records and lapsed, or they would be kept for a stall longer.
 const SETTLING_TICKS: u64 = 2 * VOTE_TICKS + 1;
 
+/// Slow ticks must not put off every step of a short retention.
+const LEAST_STALL_MS: u64 = 30_000;
+
 #[derive(Default)]
 struct Timer {
     /// `None` until the first state.
@@ -69,10 +72,14 @@ impl Timers {
         let (params, tick, from_ms) =
             (ctx.validator_set.params(), ctx.state.tick(), ctx.state.clock_ms());
         let (tick_ms, grain_ms) = (params.tick_ms(), params.clock_step_ms().div_ceil(GRAINS));
-        if self.tick.follow(ctx, tick) >= tick_ms {
+        let stood_ms = self.tick.follow(ctx, tick);
+        if stood_ms >= tick_ms {
             self.tick.send(ctx, "tick", [Attestation::Tick { number: tick + 1 }].into_iter());
         }
         let grains = self.clock.follow(ctx, from_ms) / grain_ms;
+        if stood_ms > (GRAINS * grain_ms).max(LEAST_STALL_MS) {
+            self.clock.from_tick = Some(tick + SETTLING_TICKS);
+        }
         if grains < GRAINS {
             return;
         }
