@@ -162,7 +162,7 @@ def crossed(h: Any) -> Iterator[str]:
 
 
 def verdict(net: Net) -> bool:
-    net.add("end")
+    net.stop()
     h = judge.History(load(net.folder / "record.jsonl"))
     posts = {(e["chain"], e["work"]): e for e in reversed(h.posts)}
     for block, header in h.headers.items():
