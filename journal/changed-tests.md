@@ -551,7 +551,7 @@ Each was changed after it failed. Nobody else has read these yet.
 | `repair_is_not_done_while_no_inventory_arrives`, `a_false_inventory_hides_no_real_block`, `endless_empty_pages…`, `a_chunk_that_a_spot_check_found…` | No inventories. | No page arrives; pages are false or come one at a time. There are no spot checks. |
 | `endless_blocks_that_were_never_saved…` | A liar alone can name no block now. | A producer and a liar make a held record each second. **The limit is 90 s, and was 60:** it includes the wait for old votes. |
 | `a_sample_of_inventories_is_enough_neither…`, `done_needs_its_proof_after_the_folder…` | The same. | Thirteen of 22 deny the chunk and eight are silent. The restart is now on a copy that lacks it. |
-| `inventions.rs` | The same. | The liars vote for held records, and give chunks to an honest validator. It watches for 45 s, not 15. |
+| `inventions.rs` | The same. | The liars vote for held records, and give chunks to an honest validator. It watches for 45 s, not 15, and no record may come. The blocks have a number that the chain may use. There is no control that gets a record, since the simulator's checker rejects a vote for an invented block. Tried once, the honest validator did take one within the limits. |
 | Tests that kept a validator from restoring by dropping inventories | The same. | They drop its repair's requests for chunks, or the votes for the record. |
 | Tests in `retention.rs`, `forgotten.rs` and `old_proofs.rs` that relied on a chunk outliving the others | Bug 85. | Restored and switched-off holders must now free it too. Where the test needs a last holder, a liar sends the chunk again. `a_chunk_that_outlives_its_proof…` drops the votes for the clock. |
 | `vouched_ages.rs` | No ages are asked for. | The liars vote for false steps of the clock. One false age too many must now give the right answer, which it did not have to. |

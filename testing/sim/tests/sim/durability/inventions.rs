@@ -34,8 +34,9 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
         let stranger =
             SigningKey::new(&Seed::random(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1)));
         let (model, chunk_root) = (orphan(world).header.body.clone(), Digest(encoding.root()));
-        let invent = |number| {
-            let header = Header { number, bundle_bytes, chunk_root, ..model.clone() };
+        let invent = |nth: u64| {
+            let parent = lattice_protocol::BlockId(Digest::of("parent", &nth).0);
+            let header = Header { parent, bundle_bytes, chunk_root, ..model.clone() };
             match signer {
                 Some(Signer::Producer) => (header.id(), world.producers[0].sign(header)),
                 _ => (header.id(), KeySigned::new(&validator_set, &stranger, header)),
@@ -81,6 +82,8 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
         let before = world.machine(VICTIM).disk.used_bytes();
         packets.into_iter().for_each(|packet| _ = world.net().inject(packet));
         forge_for(world, &send, 45_000, |_| false).await;
+        let records = world.handle(VICTIM).unwrap().state().records().end();
+        assert_eq!(records, 0, "only what an honest holder takes gets a record");
         grown = world.machine(VICTIM).disk.used_bytes().saturating_sub(before);
     })
     .unwrap();
