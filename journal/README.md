@@ -11,23 +11,34 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | the decision | since then |
 |---|---|---|
+| [blocks-in-parts](blocks-in-parts.md) | Blocks in parts |  |
 | [carry-over](carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
+| [changing-validators](changing-validators.md) | A set of validators never changes: it founds a successor |  |
 | [compiled-runs](compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
 | [confined-workers](confined-workers.md) | Rules run in long-lived, confined processes |  |
+| [cpu-fourth-round](cpu-fourth-round.md) | Among 600 validators on one machine, waking threads costs more than any computation but pairings |  |
 | [cpu-third-round](cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
+| [current-reads](current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
+| [declared-time-in-the-header](declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
 | [fetching-together](fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
 | [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
 | [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
 | [hurried-views](hurried-views.md) | A shorter deadline after a time-out halves what stalling leaders cost, but is not safe yet |  |
+| [lapses](lapses.md) | A block lapses when two thirds call it late, and each validator protects the others by itself |  |
 | [metered-modules](metered-modules.md) | A module counts its own fuel and stack |  |
+| [no-shows](no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
+| [one-credit](one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
 | [outside-results-by-promise](outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
 | [peers-rebuild](peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
 | [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
+| [promises-under-ticks-and-epochs](promises-under-ticks-and-epochs.md) | The promises, checked from outside under ticks, lapses and epochs |  |
 | [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
-| [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses |  |
+| [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses | **Landed** as [one credit](one-credit.md), with another rule for backers. |
 | [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
 | [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
+| [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
+| [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
 
 ## The first round, up to commit f62fe12
@@ -47,7 +58,7 @@ It built the whole system, and ran it with 600 validators.
 | [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. |  |
 | [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](collectors.md). |
 | [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](collectors.md). |
-| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. |  |
+| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | **Replaced** by [summed-approvals](summed-approvals.md). |
 | **Bundles** | | |
 | [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. |  |
 | [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. |  |
@@ -188,7 +199,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **fixed in part** |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
 | [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
-| [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | **fixed in part** |
+| [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | fixed |
 | [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | fixed |
 | [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | fixed |
 | [44](bug-44-crowded-out.md) | A producer was kept out of its own places at a backer. | fixed |
@@ -317,7 +328,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
 | [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
 | [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | fixed |
-| [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | **fixed in part** |
+| [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | fixed |
 | [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
 | [200](bug-200-a-queued-repeat-called-untaken.md) | A gateway answered 503 or 429 to the repeat of a queued block, and then made it final. | fixed |
 | [201](bug-201-transfers-that-move-nothing.md) | The payments producer named the wrong one of two transfers to oneself as final. | fixed |
@@ -351,16 +362,35 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [248](bug-248-proxy-errors-unseen.md) | `submit` retried a proxy's 413 for ever. | fixed |
 | [255](bug-255-a-verdict-races-an-adoption.md) | A validator stopped when its verdict raced an adoption. | fixed |
 | [270](bug-270-a-starved-burst.md) | With too little CPU, accepted blocks wait over 60 s again. | **open** |
-| [280](bug-280-far-jumps.md) | Jumps through large code take longer than their fuel counts as. | **open** |
+| [280](bug-280-far-jumps.md) | Jumps through large code take longer than their fuel counts as. | fixed |
 | [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
 | [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
 | [301](bug-301-an-undone-upgrade.md) | Undoing an upgrade drops queued blocks. | fixed |
-| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | **open** |
+| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | fixed |
 | [315](bug-315-failover-behind-a-balancer.md) | Behind a TCP balancer, a failover cost up to 16 minutes. | fixed |
 | [316](bug-316-a-silent-first-address.md) | A name's silent first address hid its working second one. | fixed |
 | [317](bug-317-an-outage-ends-event-sources.md) | A minute's outage ended every EventSource for good. | fixed |
 | [318](bug-318-an-unread-log.md) | A log that nobody read froze the validator. | fixed |
-| [325](bug-325-gateways-in-turns.md) | Two gateways in turns sign siblings of final blocks. | **fixed in part** |
-| [326](bug-326-a-stranded-block.md) | After a gateway's disk is lost, a block can stay `received`. | **open** |
-| [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | **open** |
-| [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | **open** |
+| [325](bug-325-gateways-in-turns.md) | Two gateways in turns sign siblings of final blocks. | fixed |
+| [326](bug-326-a-stranded-block.md) | After a gateway's disk is lost, a block can stay `received`. | fixed |
+| [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | fixed |
+| [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | fixed |
+| [357](bug-357-unsealing-twice.md) | `change unseal` failed if it had been killed with its work done. | fixed |
+| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | **open** |
+| [359](bug-359-an-unmeasured-chain-again.md) | A backer again kept out a cheap chain that it had not measured. | fixed |
+| [360](bug-360-long-blocks-on-slow-machines.md) | On far slower machines, the chains with the longest blocks get least. | **open** |
+| [361](bug-361-a-slow-relay-chain.md) | Credits came back before a slow relay chain could show what they let in. | fixed |
+| [380](bug-380-late-lapses.md) | A block that overruns can be pending for over a minute. | **open** |
+| [381](bug-381-time-to-start.md) | A block gets more time to start than the registrar counts. | **open** |
+| [400](bug-400-an-old-queue-called-damaged.md) | A gateway called the first release's queue damaged. | fixed |
+| [440](bug-440-six-hundred-misses-its-limit.md) | The drills `six-hundred` and `mixed` miss their limits. | **open** |
+| [460](bug-460-no-help-after-a-replay.md) | A new disk that replayed the relay chain asked nobody for help, and rebuilt every block by itself. | fixed |
+| [500](bug-500-inherited-tip-without-a-quorum.md) | Without a quorum, a validator held back an inherited tip's proof. | fixed |
+| [501](bug-501-too-late-to-join.md) | An absent validator could not join once the old ones were off. | fixed |
+| [502](bug-502-a-crossing-waited-for-denials.md) | A block could not cross until the earlier epochs had denied it. | fixed |
+| [503](bug-503-waits-across-two-changes.md) | On an overloaded host, blocks wait over 60 s across two changes of validators. | **open** |
+| [520](bug-520-orphaned-by-a-twin.md) | A block was called orphaned because its parent's twin was final. | fixed |
+| [521](bug-521-no-record-while-a-holder-is-paused.md) | A new disk was done without a saved block whose other holders were too slow to make its record. | fixed |
+| [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | **fixed in part** |
+| [541](bug-541-a-stall-ends-the-wait.md) | A stall ended the wait of an order. | fixed |
+| [542](bug-542-a-stall-that-is-run-through.md) | Validators that ran through a stall voted for its whole length before the votes from before it had lapsed. | fixed |

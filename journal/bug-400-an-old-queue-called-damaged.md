@@ -1,6 +1,6 @@
-# Bug 400: a gateway called the first release's queue damaged
+# Bug 400: A gateway called the first release's queue damaged
 
-Started on a directory of the first release, a gateway said that a queued block was damaged, and told its operator to delete it. It should have named `lattice change gateway`.
+**Fixed.** Started on a directory of the first release, a gateway said that a queued block was damaged, and told its operator to delete it. It should have named `lattice change gateway`.
 The carry-over's test against the old program found it. It was never released.
 
 Two changes met. The header grew by two fields, and the directory's format kept its version, since its genesis hash already kept old directories out. Then gateways
