@@ -23,14 +23,18 @@ And tickets were independent, so the busiest of 600 validators drew twelve of a 
 | a voter's CPU for one certificate in a relay block | 0.2 ms | 2.1 ms |
 | for each of 60, with all their secrets | 0.06 ms | 0.7 to 0.9 ms |
 | a snapshot with 60 blocks waiting | 1,093 kB | 132 kB |
+| `six-hundred` on real processes, 30 s of it, in turns: p99 | 23.3, 13.6, 13.6 s | 15.8, 20.7, 15.6 s |
+| its medians | 10.5, 8.6, 8.4 s | 10.1, 12.0, 9.7 s |
+| its CPU-seconds, and those that the host withheld | 1,931 (33), 1,748 (5), 1,705 (3) | 1,823 (5), 1,899 (27), 1,787 (3) |
+| its Mbit/s from each validator | 3.6 to 4.0 | 2.7 to 2.9 |
 | `short-of-cpu`, before reservations: blocks final, longest accepted wait | 547, 51 s | 511, 42 s |
 | the same with reservations | 318, 67 s | 318, 84 s |
 
 The CPU times are real, from a machine with more busy threads than cores. The run at 71 blocks a second had 9 s of load.
 Strata and sums share the secret for each draw, so they were built together. Prototypes gave strata alone 0.18 s of the mean and 0.42 s of the p99, and small certificates alone nothing in a calm network.
 
-**The price is about 0.8 ms of each validator for each block.** That is 6% of a core at 71 blocks a second. But 600 validators on one machine pay it 600 times, so by calculation `six-hundred` needs 3 to 5 more cores, less what the bytes cost.
-We did not play that drill on both designs. We chose sums, because a full relay chain breaks the 60 s on real networks, while only a drill puts 600 validators on one machine. **The aim of 2.8 s for the reference is missed:**
+**The price is about 0.8 ms of each validator for each block.** That is 6% of a core at 71 blocks a second. But 600 validators on one machine pay it 600 times, and that machine is full.
+In the runs that the host did not disturb, sums took about 4% more CPU and 2 s more of the p99. Both designs miss that drill's 8 s. We chose sums, because a full relay chain breaks the 60 s on real networks, while only a drill puts 600 validators on one machine. **The aim of 2.8 s for the reference is missed:**
 of its 3.16 s, approval takes 1.03, the draw 0.71, saving 0.66 and the proof 0.57.
 
 ## Ways to small certificates without pairings
