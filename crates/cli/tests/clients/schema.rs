@@ -56,6 +56,8 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
             let path = template.replace("{id}", text(&block["id"])).replace("{name}", chain);
             let path = path.replace("{number}", "1").replace("{height}", "1");
             let path = path.replace("/headers", "/headers?from=1");
+            let named = format!("/barred?chain={chain}&block={}", text(&block["id"]));
+            let path = path.replace("/barred", &named);
             if path.ends_with("/events") {
                 assert!(
                     item["get"]["responses"]["200"]["content"]["text/event-stream"].is_object()

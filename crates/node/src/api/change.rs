@@ -112,7 +112,8 @@ pub struct Named {
 
 /// Whether a block above its chain's final tip has lapsed or was found invalid, in any epoch.
 #[utoipa::path(get, path = "/v1/change/barred", params(Named),
-    responses((status = 200, description = "It covers all before the chain's arrival", body = bool)))]
+    responses((status = 200, description = "It covers all before the chain's arrival",
+        body = bool, content_type = "application/json")))]
 pub async fn barred(
     State(api): State<Arc<Api>>,
     Query(Named { chain, block }): Query<Named>,
