@@ -389,6 +389,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [501](bug-501-too-late-to-join.md) | An absent validator could not join once the old ones were off. | fixed |
 | [502](bug-502-a-crossing-waited-for-denials.md) | A block could not cross until the earlier epochs had denied it. | fixed |
 | [503](bug-503-waits-across-two-changes.md) | On an overloaded host, blocks wait over 60 s across two changes of validators. | **open** |
+| [504](bug-504-an-old-id-gets-no-answer.md) | After a change of validators, a wiped gateway may give no answer for an old id. | **open** |
 | [520](bug-520-orphaned-by-a-twin.md) | A block was called orphaned because its parent's twin was final. | fixed |
 | [521](bug-521-no-record-while-a-holder-is-paused.md) | A new disk was done without a saved block whose other holders were too slow to make its record. | fixed |
 | [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | **fixed in part** |
