@@ -107,6 +107,7 @@ pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queued: Queued) -> Dra
         chunk_root: old.chunk_root,
         cpu_ms: None,
         parts: Default::default(),
+        mail: None,
     };
     Draft { header: SignedHeader::new(new, key, header), bundle, chain_updates, key: None }
 }

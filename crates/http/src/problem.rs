@@ -36,6 +36,8 @@ pub enum Code {
     /// The parent has another child, or is dead.
     WrongParent,
     WrongRules,
+    /// The block's mailbox, time, proofs or receivers do not fit the relay chain. Prepare it again.
+    WrongMail,
     /// The chain is already final at this number.
     Stale,
     AlreadyIncluded,
@@ -75,7 +77,9 @@ impl Code {
             }
             WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             SlowRequest => StatusCode::REQUEST_TIMEOUT,
-            WrongParent | WrongRules | Stale | AlreadyIncluded | NotBacker => StatusCode::CONFLICT,
+            WrongParent | WrongRules | WrongMail | Stale | AlreadyIncluded | NotBacker => {
+                StatusCode::CONFLICT
+            }
             Expired | NoRecord | Dropped => StatusCode::GONE,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InvalidBlock | TooSlow | BlockFailed | OrderRejected => {

@@ -26,7 +26,7 @@ macro_rules! hex_bytes {
 
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str(&hex::encode(&self.0[..6]))
+                f.write_str(&hex::encode(&self.0[..self.0.len().min(6)]))
             }
         }
 

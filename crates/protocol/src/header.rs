@@ -1,6 +1,6 @@
 //! What a producer signs for each block, and the block's id.
 
-use crate::{BlockId, ChainName, Digest, Head, KeySigned, Statement, Tip, decode};
+use crate::{BlockId, ChainName, Digest, Head, KeySigned, Mail, Statement, Tip, decode};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
@@ -120,16 +120,19 @@ pub struct Header {
     /// By default one.
     #[serde(default, skip_serializing_if = "PartCount::is_one")]
     pub parts: PartCount,
+    /// Its bundle then begins with an envelope. Once a block has this, so must all its descendants.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mail: Option<Box<Mail>>,
 }
 
 impl Header {
-    /// The last two fields count only if one is stated. So the blocks of the first release, which had
-    /// neither, keep their ids, and their proofs still hold.
+    /// The last three fields count only if one is stated. So the blocks of the first release, which had
+    /// none, keep their ids, and their proofs still hold.
     pub fn id(&self) -> BlockId {
         let Self { chain, number, parent, parent_head, head, rules, bundle_bytes, .. } = self;
         let first =
             (chain, number, parent, parent_head, head, rules, bundle_bytes, self.chunk_root);
-        let is_plain = self.cpu_ms.is_none() && self.parts.is_one();
+        let is_plain = self.cpu_ms.is_none() && self.parts.is_one() && self.mail.is_none();
         BlockId(
             if is_plain { Digest::of(Self::KIND, &first) } else { Digest::of(Self::KIND, self) }.0,
         )
@@ -138,6 +141,10 @@ impl Header {
     /// The time that it declares, if its chain is allowed `allowed_ms` for a block.
     pub fn time_ms(&self, allowed_ms: u32) -> u32 {
         self.cpu_ms.map_or(allowed_ms, |stated| stated.min(allowed_ms))
+    }
+
+    pub fn mailbox(&self) -> Option<Digest> {
+        self.mail.as_ref().map(|mail| mail.mailbox)
     }
 
     pub fn tip(&self) -> Tip {
@@ -179,6 +186,28 @@ mod tests {
                 let json = serde_json::to_value(&header).unwrap();
                 assert_eq!(serde_json::from_value::<Header>(json).unwrap(), header);
             }
+        }
+    }
+
+    #[test]
+    fn the_id_covers_the_mail_and_no_encoding_has_too_many_receivers() {
+        let (plain, zero) = (of_the_first_release().header, Digest::ZERO);
+        for (opens, to, is_read) in [(0, 0, true), (2, 32, true), (3, 32, false), (2, 33, false)] {
+            let mail = Mail {
+                parent_mailbox: zero,
+                mailbox: zero,
+                body: zero,
+                time_ms: 0,
+                until_ms: None,
+                epoch: None,
+                opens: vec![plain.chain.clone(); opens],
+                to: vec![plain.chain.tag(); to],
+            };
+            let header = Header { mail: Some(mail.into()), ..plain.clone() };
+            assert_ne!(header.id(), plain.id());
+            let (json, read) = (serde_json::json!(header), is_read.then(|| header.clone()));
+            assert_eq!(decode(&encode(&header)).ok(), read);
+            assert_eq!(serde_json::from_value(json).ok(), read);
         }
     }
 

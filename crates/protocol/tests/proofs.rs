@@ -28,6 +28,7 @@ fn proof(
         chunk_root: Digest([4; 32]),
         cpu_ms: None,
         parts: Default::default(),
+        mail: None,
     };
     let ruling = |serial| Ruling { block: header.id(), serial, kind, dropped: 0 };
     let tree = Tree::new((0..5).map(|serial| ruling(serial).leaf()).collect());

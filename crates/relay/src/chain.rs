@@ -53,6 +53,8 @@ pub struct Chain {
     pub(crate) chain_updates_paid_ms: u64,
     pub included: Tip,
     pub finalized: Tip,
+    /// That block's.
+    pub(crate) mailbox: Option<lattice_protocol::Digest>,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
     pub(crate) rules: Arc<Registered>,
     /// Later rules, each with its first block's number, in order.
@@ -96,6 +98,7 @@ impl Chain {
             chain_updates_paid_ms: 0,
             included: registration.origin(),
             finalized: registration.origin(),
+            mailbox: None,
             rules,
             upgrades: Vec::new(),
             outgoing: Vec::new(),
@@ -242,6 +245,7 @@ impl Commit for Chain {
             chain_updates_paid_ms,
             included,
             finalized,
+            mailbox,
             rules,
             upgrades,
             outgoing,
@@ -262,7 +266,7 @@ impl Commit for Chain {
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
         lapses.commit(out);
-        write(out, &(drops, last_forgotten_drop, reservation));
+        write(out, &(drops, last_forgotten_drop, reservation, mailbox));
         write(
             out,
             &Vec::from_iter(

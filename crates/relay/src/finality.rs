@@ -15,6 +15,7 @@ impl Draft<'_> {
             }
             let chain = self.state.edit_chain(&header.chain);
             chain.finalize(header.tip());
+            chain.mailbox = header.mailbox();
             chain.serials.retain(|&other| other != serial);
 
             self.state.pending.remove(serial);

@@ -44,6 +44,10 @@ pub enum Refusal {
          {needed}"
     )]
     Credit { unit: &'static str, needed: u64, limit: u64 },
+    #[error(transparent)]
+    Mail(#[from] crate::WrongMail),
+    #[error("the block's time is {ahead_ms} ms ahead of relay time")]
+    Early { ahead_ms: u64 },
 }
 
 /// Room can open at any relay block, so nobody is sent away for much longer than one takes.
@@ -52,7 +56,7 @@ const RETRY_MS: u64 = 500;
 impl Refusal {
     /// When to ask again, if the same block may be accepted later.
     pub fn retry_after_ms(&self) -> Option<u64> {
-        if matches!(self, Self::OnTrial | Self::LapsedAgain { .. }) {
+        if matches!(self, Self::OnTrial | Self::LapsedAgain { .. } | Self::Early { .. }) {
             return Some(4 * RETRY_MS);
         }
         matches!(self, Self::Away | Self::WindowFull { .. } | Self::Credit { .. })

@@ -192,6 +192,7 @@ impl Net {
             chunk_root: Digest::of("chunks", &salt),
             cpu_ms: None,
             parts: Default::default(),
+            mail: None,
         }
     }
 

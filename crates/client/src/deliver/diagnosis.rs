@@ -8,7 +8,9 @@ use crate::{Client, Code, Draft, Error, RunError, blocking, draft::describes};
 use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, ValidatorIndex};
 
 /// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
-const BY_TERMS: [Code; 3] = [Code::WrongRules, Code::UnknownProducer, Code::TooLarge];
+/// Nothing changes that of a block which has outlived its time or its letters' proofs.
+const BY_TERMS: [Code; 4] =
+    [Code::WrongRules, Code::UnknownProducer, Code::TooLarge, Code::WrongMail];
 
 impl Client {
     /// The end of a header that no chain would take.

@@ -302,7 +302,8 @@ pub async fn admission(
     header.check(api.validator.validator_set()).map_err(|bad| Code::BadSignature.because(bad))?;
     drop(turn);
     let state = api.current_state(hint).await?;
-    let Err(refusal) = state.admit(&header) else { return Ok(StatusCode::NO_CONTENT) };
+    let letters = state.admit_letters(api.validator.validator_set(), &header.body);
+    let Err(refusal) = state.admit(&header).and(letters) else { return Ok(StatusCode::NO_CONTENT) };
     let chain = state.chain(&header.body.chain);
     let chain_updates = chain.map(|chain| chain.sequence.saturating_add(chain.registrar_sequence));
     Err(Problem { chain_updates, ..problems::refusal(&refusal) })

@@ -26,6 +26,8 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::WrongParent => Code::WrongParent,
         Refusal::Lapsed => Code::Stale,
         Refusal::OnTrial | Refusal::LapsedAgain { .. } => Code::Busy,
+        Refusal::Mail(_) => Code::WrongMail,
+        Refusal::Early { .. } => Code::Busy,
         Refusal::KnownInvalid => Code::InvalidBlock,
         Refusal::WindowFull { .. } | Refusal::Credit { .. } => Code::Busy,
     };

@@ -16,6 +16,7 @@ impl Chain {
         let mut next = Self::new(&self.registration(), self.rules.clone());
         (next.included, next.finalized) = (self.finalized, self.finalized);
         (next.sequence, next.registrar_sequence) = (self.sequence, self.registrar_sequence);
+        next.mailbox = self.mailbox;
         next.suspended_after = self.suspended_after;
         next.largest_bundle_bytes = self.largest_bundle_bytes;
         next.upgrades.clone_from(&self.upgrades);

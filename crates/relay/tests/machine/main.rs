@@ -10,6 +10,7 @@ mod hostile;
 mod inclusion;
 mod lapses;
 mod links;
+mod mail;
 mod outgoing;
 mod pool;
 mod pool_order;

@@ -35,6 +35,7 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
             chunk_root: Digest(chunks.root()),
             cpu_ms: None,
             parts: Default::default(),
+            mail: None,
         };
         let has_data =
             |&liar: &u16| thresholds.chunk_of(&header.id(), liar) < thresholds.data_chunks();
