@@ -562,3 +562,8 @@ Each was changed after it failed. Nobody else has read these yet.
 | `a_restart_does_not_forget_how_long_a_stall_has_lasted` | Its two backers' chunks made a held record, so repair brought the chunk. | The chunk is sent with no backer. |
 | Three tests in `floods.rs` | Backers now ask for votes by themselves, a restart ends free votes, and repair waits for old votes. | Those asks are dropped, 40 s replace the restarts, and the flood of lookups begins after the wait. The counts are the same. |
 | `commitments_come_ahead_of_need_and_the_state_stays_small` | The state has a page of records. | It bounds that page apart. |
+
+## With bug 720
+
+Three tests demanded that the floor move at once after a stall of over a day, which is the bug. Each now lets the earlier votes lapse first, and asserts what it did before:
+`the_floor_passes_a_tick_a_day_and_40_minutes_after_its_votes_have_lapsed`, `it_is_not_done_and_frees_nothing_until_every_page_is_read_or_below_the_floor` and `a_pruned_chunk_is_not_served_from_the_cache`.

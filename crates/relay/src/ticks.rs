@@ -79,6 +79,19 @@ impl State {
         Floor { tick: tick.saturating_sub(VOTE_TICKS), height }
     }
 
+    /// A vote outlasts a stall, and may be for a chunk that is half an hour older than itself. So of
+    /// the time in which votes that still count were cast, at most a retention time ages anything.
+    fn raise_floor(&mut self, params: &Params) {
+        let steps = &self.ticks.steps;
+        let lapsed = steps.partition_point(|step| self.has_lapsed(step.tick + 1));
+        let since_ms = steps[lapsed.saturating_sub(1)].ms;
+        let now_ms = self.clock_ms().min(since_ms.saturating_add(params.retention_ms));
+        let old = steps.partition_point(|step| now_ms.saturating_sub(step.ms) >= life_ms(params));
+        if old > 1 {
+            self.ticks.steps.edit().drain(..old - 1);
+        }
+    }
+
     /// A tick that had not ended by the relay block of `height`.
     pub fn tick_after(&self, height: u64) -> u64 {
         let steps = &self.ticks.steps;
@@ -125,14 +138,13 @@ impl Draft<'_> {
         match attested.attestation {
             Attestation::Tick { number } => {
                 state.ticks.number = number;
+                state.raise_floor(params);
                 state.forget_old_held(params);
             }
             Attestation::Clock { to_ms, .. } => {
                 let step = Step { ms: to_ms, tick: state.tick(), height: state.height() };
-                let steps = state.ticks.steps.edit();
-                steps.push_back(step);
-                let old = steps.partition_point(|step| to_ms - step.ms >= life_ms(params));
-                steps.drain(..old.saturating_sub(1));
+                state.ticks.steps.edit().push_back(step);
+                state.raise_floor(params);
             }
             Attestation::Held { ref chain, block, .. } => state.note_held(params, chain, block),
         }

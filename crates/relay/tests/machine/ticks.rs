@@ -66,8 +66,27 @@ fn the_floor_passes_a_tick_a_day_and_40_minutes_after_its_votes_have_lapsed() {
     assert_eq!(net.state.floor(), Floor { tick: 0, height: 0 }, "a stall before it ages nothing");
     let ticks = [height, height + 1, u64::MAX].map(|height| net.state.tick_after(height));
     assert_eq!(ticks, [3, 5, 5].map(|tick| VOTE_TICKS + tick));
+    net.tick(VOTE_TICKS + 2);
+    assert_eq!(net.state.floor(), Floor { tick: 0, height: 0 });
     net.age(HOUR_MS / 6);
     assert_eq!(net.state.floor(), Floor { tick: 3, height });
+}
+
+/// Bug 720. A chunk of tick 0 is signed for again after 20 minutes, and then the relay chain stalls.
+#[test]
+fn no_stall_frees_a_chunk_while_a_vote_for_it_counts() {
+    let mut net = Net::new(4, 1);
+    for _ in 0..2 {
+        net.tick(3 * VOTE_TICKS);
+        net.age(HOUR_MS / 6);
+    }
+    let vote = net.state.tick() + 1;
+    net.age(50 * HOUR_MS);
+    while !net.state.has_lapsed(vote) {
+        assert_eq!(net.state.floor().tick, 0);
+        net.tick(1);
+    }
+    assert_eq!(net.state.floor().tick, 5 * VOTE_TICKS);
 }
 
 #[test]

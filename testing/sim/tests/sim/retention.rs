@@ -156,6 +156,8 @@ fn a_pruned_chunk_is_not_served_from_the_cache() {
     simulate(&Setup { period_heights: PERIOD, ..Setup::new(35, 7) }, async |world| {
         let truth = saved_only(world).await;
         world.age(27 * HOUR_MS).await;
+        // The votes from before such a stall must lapse first.
+        world.run_heights(PRUNING_HEIGHTS).await;
         world.require(holders(world, &truth).is_empty(), "its space is freed");
         let answers = Arc::new(Mutex::new(0));
         let counted = answers.clone();

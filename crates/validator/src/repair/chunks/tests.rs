@@ -254,6 +254,7 @@ fn it_is_not_done_and_frees_nothing_until_every_page_is_read_or_below_the_floor(
             rig.begun();
         } else {
             (0..2).for_each(|_| rig.h.net.age(25 * 3_600_000));
+            rig.h.net.tick(lattice_protocol::VOTE_TICKS + 2);
             rig.h.follow();
         }
         assert!(rig.is_done());
