@@ -30,7 +30,7 @@ HEAD = """\
 Each file records one decision: the problem, the options with their figures, and our wrong guesses. A file
 describes the code as it was then, and we do not rewrite it when the code moves on. [The documents](../docs) describe
 the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
-[the glossary](../docs/glossary.md) translates them.
+[one page](older-words.md) translates them.
 
 [`journal/index.py`](index.py) writes this page from the files, so edit those and run it."""
 
