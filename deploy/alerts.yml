@@ -140,6 +140,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: A block has waited for a minute. Its status says for what."
 
+      - alert: LatticeGatewayArchiveBehind
+        expr: gateway_archive_behind_blocks > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: The archive lacks final blocks, which validators keep for only a day."
+
+      - alert: LatticeGatewayArchiveHasGaps
+        expr: gateway_archive_lost_blocks > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Blocks expired before they were archived. Copy another archive over this one."
+
       - alert: LatticeGatewayBlockFailed
         expr: increase(gateway_failed_total[10m]) > 0
         labels: {severity: warn}

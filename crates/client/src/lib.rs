@@ -13,6 +13,7 @@ mod draft;
 mod epochs;
 mod groups;
 mod hand_in;
+mod history;
 mod peers;
 mod proven;
 mod quorum_query;

@@ -106,7 +106,7 @@ impl Client {
         genuine.await.ok_or_else(|| Error::lie("that is not the block's bundle"))
     }
 
-    async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
+    pub(crate) async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
         let validator_set = self.validator_set().clone();
         // A liar could leave out the links, which whoever gets the proof from us may need.
         blocking(move || {

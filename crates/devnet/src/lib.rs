@@ -154,6 +154,7 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
             chain,
             token: None,
             force_block: None,
+            archive: None,
         };
         tasks.spawn(async {
             lattice_gateway::serve(config, listener).await.context("a gateway failed")

@@ -4,7 +4,7 @@
 //! signed again into a folder `epoch-N` of the data directory, which appears whole or not at all.
 //! Another `Gateway` starts on that, and takes over the requests that are under way.
 
-use super::{DiskError, Error, Gateway, founding};
+use super::{DiskError, Error, Gateway, archive::or_network, founding};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -14,7 +14,7 @@ use lattice_http::{
     server::{Caller, Hint, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Digest, Proof, Rules, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, Rules, ValidatorSet};
 use std::{
     collections::BTreeMap,
     fs,
@@ -205,7 +205,9 @@ impl Reads for Newest {
         hint: Hint,
     ) -> Result<BlockStatus, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let status = it.block(it.twin_of(id), until, wait, hint).await?;
+            let (id, as_final) = (it.twin_of(id), |it| BlockStatus::new(&it, Stage::Final));
+            let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
+            let status = or_network(kept, it.block(id, until, wait, hint)).await?;
             Ok::<_, Problem>(
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
             )
@@ -214,11 +216,19 @@ impl Reads for Newest {
     }
 
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
-        self.0.across(|it| async move { it.bundle(it.twin_of(id), caller).await }).await
+        let read = |it: Arc<Gateway>| async move {
+            let id = it.twin_of(id);
+            or_network(it.kept_bundle(id).await, it.bundle(id, caller)).await
+        };
+        self.0.across(read).await
     }
 
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
-        self.0.across(|it| async move { it.ruling(it.twin_of(id), wait).await }).await
+        let read = |it: Arc<Gateway>| async move {
+            let id = it.twin_of(id);
+            or_network(it.kept_proof(id).await, it.ruling(id, wait)).await
+        };
+        self.0.across(read).await
     }
 
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
@@ -240,7 +250,11 @@ impl Reads for Newest {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Problem> {
-        self.0.across(|it| async move { it.final_block(name, number, wait).await }).await
+        let read = |it: Arc<Gateway>| async move {
+            let kept = it.kept_proof_at(name, number).await;
+            or_network(kept, it.final_block(name, number, wait)).await
+        };
+        self.0.across(read).await
     }
 
     async fn poll_final_block(
@@ -249,7 +263,15 @@ impl Reads for Newest {
         number: u64,
         wait: Duration,
     ) -> Result<Proof, Problem> {
-        self.0.across(|it| async move { it.poll_final_block(name, number, wait).await }).await
+        let read = |it: Arc<Gateway>| async move {
+            let kept = it.kept_proof_at(name, number).await;
+            or_network(kept, it.poll_final_block(name, number, wait)).await
+        };
+        self.0.across(read).await
+    }
+
+    async fn kept_header(&self, name: &ChainName, number: u64) -> Result<Option<Header>, Problem> {
+        self.0.newest().kept_header_at(name, number).await
     }
 
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {

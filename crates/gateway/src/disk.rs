@@ -8,6 +8,7 @@
 //! | `dead/NUMBER-ID` | the status of a block that ended without a finality proof |
 //! | `final` | the newest block that was seen final, and a copy of `owner` |
 
+use crate::archive::Archive;
 use lattice_client::{Draft, describes};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
@@ -34,6 +35,11 @@ pub enum DiskError {
     )]
     Foreign(PathBuf),
     #[error(
+        "{0} cannot be the archive: it is in use, or is a data directory, or the archive of \
+         another chain, network or release"
+    )]
+    ForeignArchive(PathBuf),
+    #[error(
         "the data directory {0} is no longer the one that the gateway started on, as when a disk \
          is mounted late. It has left that data as it is. Start it again"
     )]
@@ -46,7 +52,7 @@ pub enum DiskError {
     NotUndone(Box<DiskError>),
 }
 
-fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
+pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
     move |error| DiskError::Io(path.to_owned(), error)
 }
 
@@ -77,6 +83,8 @@ pub(super) struct Disk {
     /// A block that was answered with an error, and may be on disk all the same.
     unwanted: Mutex<Option<PathBuf>>,
     lock: File,
+    /// No block that may be final leaves the queue before it is there.
+    pub archive: Option<Arc<Archive>>,
 }
 
 impl Disk {
@@ -92,9 +100,9 @@ impl Disk {
         for folder in ["queue", "dead"] {
             lattice_files::make_folder(&root.join(folder)).map_err(at(root))?;
         }
-        let (final_number, unwanted) = Default::default();
+        let (final_number, unwanted, archive) = Default::default();
         let disk =
-            Self { root: root.to_owned(), owner, validator_set, final_number, unwanted, lock };
+            Self { root: root.into(), owner, validator_set, final_number, unwanted, lock, archive };
         let mut found = Found::default();
         // Losing either of these costs only an answer that the network can give again.
         for path in disk.list("dead")? {
@@ -188,6 +196,9 @@ impl Disk {
     /// Records deaths, descendants first, so that a crash never leaves a block without its parent.
     pub fn bury(&self, family: &[BlockStatus]) -> Result<(), DiskError> {
         for status in family.iter().rev() {
+            if !status.stage.is_dead() {
+                self.copy_to_archive(&status.header)?;
+            }
             self.write(&self.path("dead", &status.header), &json(status))?;
             self.remove(&self.path("queue", &status.header))?;
         }
@@ -201,8 +212,20 @@ impl Disk {
             self.write(&self.root.join("final"), &json(&newest))?;
             *number = header.number;
         }
+        drop(number);
+        self.copy_to_archive(header)?;
         self.forget(header)?;
         self.remove(&self.path("queue", header))
+    }
+
+    fn copy_to_archive(&self, header: &Header) -> Result<(), DiskError> {
+        let Some(archive) = &self.archive else { return Ok(()) };
+        match self.load(header) {
+            // The archive then gets it from the validators.
+            Err(DiskError::Damaged(_)) => Ok(()),
+            Err(DiskError::Io(_, error)) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            draft => archive.put_block(header, &draft?.bundle),
+        }
     }
 
     /// Removes the record of a death.
@@ -264,7 +287,7 @@ fn is_a_blocks_name(path: &Path) -> bool {
 }
 
 /// Locks the directory, and checks that it is new or has this `owner`.
-fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
+pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     let path = root.join("owner");
     let opened = File::options().read(true).append(true).create(true).open(&path);
     let mut file = opened.map_err(at(&path))?;

@@ -2,9 +2,10 @@
 //!
 //! `accept` takes a bundle and writes it down, `carry` sees it to its end, `follow` keeps up with
 //! the network, and `reads` passes on what it has verified. `recover` finds the stored blocks
-//! that an old or empty disk lacks. `ledger` is what they share.
+//! that an old or empty disk lacks, and `archive` keeps the final ones for good. `ledger` is what they share.
 
 mod accept;
+mod archive;
 mod carry;
 mod crossing;
 mod disk;
@@ -27,6 +28,7 @@ mod rules;
 pub use disk::DiskError;
 pub use founding::found;
 
+use archive::Archive;
 use disk::Disk;
 use futures::future::BoxFuture;
 use lattice_client::{Client, blocking};
@@ -59,6 +61,9 @@ pub struct Config {
     // only if nothing else can end that wait. The time that it saves was not measured. See
     // `journal/bug-13-gateway-lost-disk.md`.
     pub force_block: Option<u64>,
+    /// The folder in which the chain's final bundles and proofs are kept for good.
+    // `lattice gateway --archive` says what it gains, why it is off and when to turn it on.
+    pub archive: Option<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -116,7 +121,7 @@ pub fn serve_through(
 }
 
 async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
-    let Config { validator_set, chain, producer, data, token, force_block } = config;
+    let Config { validator_set, chain, producer, data, token, force_block, archive } = config;
     let (address, token) = (door.listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
@@ -127,7 +132,9 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
         Ordering::Equal => (client, None),
         Ordering::Greater => (Client::new(found), None),
     };
-    let gateway = open(client, chain, SigningKey::new(&producer), folder, None).await?;
+    let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
+    let folders = (folder, archive.transpose()?);
+    let gateway = open(client, chain, SigningKey::new(&producer), folders, None).await?;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");
     tokio::select! {
@@ -158,7 +165,8 @@ async fn through_epochs(
         let _turn = gateway.turn.clone().lock_owned().await;
         let folder = gateway.cross(data, &mut crossing).await?;
         let (chain, key) = (gateway.chain.clone(), gateway.key.clone());
-        let next = open(crossing.client, chain, key, folder, Some(&gateway)).await?;
+        let folders = (folder, gateway.disk.archive.clone());
+        let next = open(crossing.client, chain, key, folders, Some(&gateway)).await?;
         gateway.give_way_to(next.clone());
         gateway = next;
     }
@@ -169,12 +177,13 @@ async fn open(
     client: Client,
     chain: ChainName,
     key: SigningKey,
-    folder: PathBuf,
+    (folder, archive): (PathBuf, Option<Arc<Archive>>),
     earlier: Option<&Gateway>,
 ) -> Result<Arc<Gateway>, DiskError> {
     let validator_set = client.validator_set().clone();
     let (network, name, data) = (validator_set.clone(), chain.clone(), folder.clone());
-    let (disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
+    let (mut disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
+    disk.archive = archive;
     Ok(Arc::new(Gateway {
         epoch: crossing::Epoch::in_folder(&folder)?,
         questions: questions::Questions::new(client.apart()),
@@ -202,6 +211,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
+        never = gateway.fill_archive() => match never {},
         never = gateway.log_bars() => match never {},
         error = gateway.watch_folder() => error,
     }

@@ -9,6 +9,8 @@ impl Gateway {
         let (Ledger { counts, alive, .. }, is_ready) = (&*ledger, self.can_post(&ledger).is_ok());
         let longest = alive.values().map(|block| block.since.elapsed()).max();
         let waiting_s = longest.unwrap_or_default().as_secs_f64();
+        let archive = self.disk.archive.as_ref();
+        let [behind, lost] = archive.map_or([0; 2], |it| it.lacks(ledger.final_number()));
         [
             metric("gateway_ready", "Whether it can take a post", u8::from(is_ready)),
             metric("gateway_queued_blocks", "Accepted blocks that have not ended", alive.len()),
@@ -18,6 +20,8 @@ impl Gateway {
             metric("gateway_final_total", "Blocks that became final", counts.finalized),
             metric("gateway_failed_total", "Blocks that will never be final", counts.dead),
             metric("gateway_turned_away_total", "Posts that found no room", counts.turned_away),
+            metric("gateway_archive_behind_blocks", "Final blocks not yet archived", behind),
+            metric("gateway_archive_lost_blocks", "Those that expired before they were", lost),
             self.room.text(),
         ]
         .concat()

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// Nearly every proof has one relay header. A liar can add all later ones, and it stays genuine.
-const MOST_KEPT_HEADERS: usize = 16;
+pub(super) const MOST_KEPT_HEADERS: usize = 16;
 
 fn not_final(number: u64) -> Problem {
     Code::NotFinal.because(format!("block {number} is not final yet"))

@@ -1,6 +1,7 @@
 //! The HTTP interface, as far as clients, validators and gateways share it. `docs/api.md` lists
 //! the routes.
 
+pub mod history;
 pub mod pass;
 mod problem;
 pub mod server;

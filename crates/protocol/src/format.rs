@@ -17,6 +17,7 @@ pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 3);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 3);
+pub const GATEWAY_ARCHIVE: Format = Format::new("gateway's archive", 1);
 /// Only the carry-over reads it.
 pub const FIRST_GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);

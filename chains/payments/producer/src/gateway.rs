@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use lattice_protocol::BlockId;
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
 use serde::Deserialize;
 
-use crate::{Error, Ledger, Store};
+use crate::{Error, Ledger, Receipt, Store};
 
 const TRIES: u32 = 30;
 const LONGEST_PAUSE_S: u64 = 10;
@@ -92,6 +93,16 @@ impl Gateway {
         }
         missing.reverse();
         Ok(missing)
+    }
+
+    /// What proves the transfer with this index in a final block.
+    ///
+    /// # Errors
+    /// If the gateway fails, or has no proof or bundle of the block.
+    pub async fn receipt(&self, block: BlockId, transfer: usize) -> Result<Receipt, Error> {
+        let proof = self.get(&format!("blocks/{block}/proof")).await?.json().await?;
+        let bundle = self.get(&format!("blocks/{block}/bundle")).await?.bytes().await?.into();
+        Ok(Receipt { transfer, bundle, proof })
     }
 
     /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and

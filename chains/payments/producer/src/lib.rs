@@ -3,18 +3,21 @@
 //! It is what a chain's team writes for itself, so it uses nothing of Lattice Relay but a
 //! gateway's HTTP. It keeps the whole state in a [`Ledger`], makes bundles from it, and moves it
 //! forward only over blocks that are final. A [`Store`] writes each block down before it is handed in.
+//! Only a [`Receipt`], which is checked offline, needs our libraries.
 
 #![warn(missing_docs)]
 
 mod files;
 mod gateway;
 mod ledger;
+mod receipt;
 mod store;
 pub mod wallet;
 
 pub use gateway::{Gateway, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
+pub use receipt::{BadReceipt, Payment, Receipt};
 pub use store::Store;
 
 /// The built rules.

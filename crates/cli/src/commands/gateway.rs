@@ -20,6 +20,12 @@ pub struct Args {
     /// Where it keeps the blocks that it has accepted
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Keep the chain's final bundles and proofs in this folder for good, and answer from it
+    // A follower can then rebuild the chain's state after the validators have deleted its blocks. It is
+    // off because the folder grows without limit. Turn it on at two gateways of any chain that may get
+    // a new follower, before the first block is a day old. See `journal/history-and-archives.md`.
+    #[arg(long, value_name = "DIR")]
+    archive: Option<PathBuf>,
     /// Any address but loopback needs a token
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
     listen: SocketAddr,
@@ -63,6 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data: args.data,
         token,
         force_block: args.force_block,
+        archive: args.archive,
     };
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -1,5 +1,6 @@
 //! Real validators and gateways among what the internet puts around them.
 
+mod archives;
 mod balancer;
 #[path = "../common/mod.rs"]
 mod common;

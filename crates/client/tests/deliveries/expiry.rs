@@ -64,6 +64,7 @@ impl Gateway {
             data,
             token: None,
             force_block: None,
+            archive: None,
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         Self { url, chain, _data }

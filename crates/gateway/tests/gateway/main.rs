@@ -1,6 +1,7 @@
 //! A real gateway among scripted validators. `docs/answers.md` has the rules that it must keep.
 
 mod answers;
+mod archives;
 mod disks;
 mod endings;
 mod gaps;

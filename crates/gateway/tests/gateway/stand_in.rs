@@ -210,6 +210,15 @@ impl Validators {
     }
 
     pub async fn gateway_on(&self, data: tempfile::TempDir, force_block: Option<u64>) -> Gateway {
+        self.gateway_with(data, force_block, None).await
+    }
+
+    pub async fn gateway_with(
+        &self,
+        data: tempfile::TempDir,
+        force_block: Option<u64>,
+        archive: Option<std::path::PathBuf>,
+    ) -> Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let config = lattice_gateway::Config {
@@ -219,6 +228,7 @@ impl Validators {
             data: data.path().into(),
             token: None,
             force_block,
+            archive,
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(100));

@@ -4,10 +4,11 @@
 //! The stream reads final blocks one by one as the client takes them, so it misses none, and a
 //! slow client costs no memory.
 
-use super::{Hint, Path, Permit, Query, Site};
+use super::{Hint, Path, Permit, Query, Site, routes::Since};
 use crate::{
     Code, Problem,
-    wire::{BlockStatus, UNBUFFERED},
+    history::FinalBlock,
+    wire::{BlockStatus, Stage, UNBUFFERED},
 };
 use axum::{
     body::to_bytes,
@@ -20,8 +21,8 @@ use axum::{
     },
 };
 use futures::{Stream, StreamExt, stream};
-use lattice_protocol::ChainName;
-use serde::Deserialize;
+use lattice_protocol::{ChainName, Proof};
+use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
@@ -43,11 +44,16 @@ pub(super) struct Options {
     // while the plain stream has every final block once. Turn it on for a display, and not to decide
     // anything. Nothing was measured, and no journal entry covers it.
     stages: Option<bool>,
+    /// Give each final block's status its finality proof, as the member `proof`.
+    // It saves a request for each block. It is off because it more than doubles an event's length. Turn
+    // it on wherever the server is not trusted. See `journal/history-and-archives.md`.
+    #[serde(default)]
+    proofs: bool,
 }
 
 /// A chain's final blocks, in order. Each event's data is a block's status.
 #[utoipa::path(get, path = "/v1/chains/{name}/events",
-    params(("name" = ChainName, Path), Options, Hint, ("Last-Event-ID" = Option<u64>, Header)),
+    params(("name" = ChainName, Path), Options, Hint, Since, ("Last-Event-ID" = Option<u64>, Header)),
     responses((status = 200, description = "Server-sent events", body = String,
         content_type = "text/event-stream")))]
 pub(super) async fn chain_events(
@@ -55,6 +61,7 @@ pub(super) async fn chain_events(
     Path(name): Path<ChainName>,
     Query(options): Query<Options>,
     Query(Hint { hint }): Query<Hint>,
+    Query(since): Query<Since>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let last = headers.get("last-event-id").filter(|id| !id.is_empty()).map(|id| {
@@ -70,6 +77,7 @@ pub(super) async fn chain_events(
     if next <= newest
         && let Err(problem) = site.reads.final_block(&name, next, Duration::ZERO).await
         && problem.code == Code::Expired
+        && site.reads.kept_header(&name, next).await?.is_none()
     {
         match after {
             Some(_) => return Err(problem),
@@ -83,11 +91,14 @@ pub(super) async fn chain_events(
     // An id without data is no event. It makes an EventSource that has had no block yet resume here.
     let start = (after.is_none() && is_event_source(&headers))
         .then(|| Event::default().id((next - 1).to_string()));
-    let finals = stream::unfold((site, name, next), async |(site, name, number)| {
-        let status = final_status(&site, &name, number).await?;
-        Some((Some(event(&status).id(number.to_string())), (site, name, number + 1)))
+    let finals = stream::unfold((site, name, next), move |(site, name, number)| async move {
+        let FinalBlock { header, proof, .. } = final_block(&site, &name, number, since).await?;
+        let event =
+            event(BlockStatus::new(&header, Stage::Final), proof.filter(|_| options.proofs));
+        Some((Some(event.id(number.to_string())), (site, name, number + 1)))
     });
-    let both = stream::select(finals.chain(stream::iter([None])), stages.map(|s| Some(event(&s))));
+    let stages = stages.map(|status| Some(event(status, None)));
+    let both = stream::select(finals.chain(stream::iter([None])), stages);
     let until_finals_end = both.scan((), |(), event| std::future::ready(event));
     Ok(event_stream(permit, stream::iter(start).chain(until_finals_end)))
 }
@@ -113,11 +124,17 @@ pub(super) async fn keep_event_sources(request: Request, next: Next) -> Response
         .into_response()
 }
 
-async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<BlockStatus> {
+async fn final_block(
+    site: &Site,
+    name: &ChainName,
+    number: u64,
+    since: Since,
+) -> Option<FinalBlock> {
     let mut answered = Instant::now();
     while answered.elapsed() < GIVE_UP_AFTER {
-        match site.reads.poll_final_block(name, number, POLL).await {
-            Ok(proof) => return Some(BlockStatus::ruled(&proof)),
+        let proof = site.reads.poll_final_block(name, number, POLL).await;
+        match site.with_header((name, number), since, proof).await {
+            Ok(block) => return Some(block),
             Err(problem) if problem.code == Code::NotFinal => answered = Instant::now(),
             Err(problem) if problem.code == Code::Expired => break,
             Err(_) => sleep(Duration::from_millis(250)).await,
@@ -126,9 +143,16 @@ async fn final_status(site: &Site, name: &ChainName, number: u64) -> Option<Bloc
     None
 }
 
-fn event(status: &BlockStatus) -> Event {
-    let data = serde_json::to_string(status).expect("a status is plain data");
-    Event::default().event(status.stage.name()).data(data)
+fn event(status: BlockStatus, proof: Option<Proof>) -> Event {
+    #[derive(Serialize)]
+    struct Data {
+        #[serde(flatten)]
+        status: BlockStatus,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        proof: Option<Proof>,
+    }
+    let event = Event::default().event(status.stage.name());
+    event.json_data(Data { status, proof }).expect("it is plain data")
 }
 
 /// Sends `events` for as long as it keeps `permit`.

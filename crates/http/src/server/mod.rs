@@ -4,6 +4,7 @@
 mod body;
 mod events;
 mod extract;
+mod history;
 mod limits;
 mod line;
 pub mod metrics;

@@ -51,9 +51,19 @@ impl Rate {
     }
 }
 
+/// Among the extensions of a limited request, for a route that does the work of many reads.
+#[derive(Clone)]
+pub(super) struct Meter(Arc<Rate>, Caller);
+
+impl Meter {
+    pub fn count(&self) -> Result<(), Problem> {
+        self.0.count(self.1)
+    }
+}
+
 pub(super) async fn limit(
     State(rate): State<Option<Arc<Rate>>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let caller = Caller::current();
@@ -63,6 +73,7 @@ pub(super) async fn limit(
         && !OWN.map(Caller::from).contains(&caller)
     {
         rate.count(caller)?;
+        request.extensions_mut().insert(Meter(rate, caller));
     }
     Ok(next.run(request).await)
 }

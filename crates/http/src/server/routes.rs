@@ -1,6 +1,6 @@
 //! The reads that validators and gateways both answer, and their part of the OpenAPI document.
 
-use super::{Caller, Limits, Path, Query, events, send};
+use super::{Caller, Limits, Path, Query, events, history, send};
 use crate::{
     Code, Problem, only_final,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
@@ -15,8 +15,8 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use lattice_protocol::{BlockId, ChainName, Digest, Proof, Rules};
-use serde::Deserialize;
+use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, Rules};
+use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use utoipa::{
     IntoParams, OpenApi, ToSchema,
@@ -64,6 +64,10 @@ pub trait Reads: Send + Sync + 'static {
     ) -> Result<Proof, Problem> {
         self.final_block(name, number, wait).await
     }
+    /// The header of a final block whose proof has expired, if the server keeps an archive with it.
+    async fn kept_header(&self, _: &ChainName, _number: u64) -> Result<Option<Header>, Problem> {
+        Ok(None)
+    }
     /// For a server that answers from a copy of the state: waits until that has all that is final
     /// now. False if there is no such copy, so that reading again would bring nothing newer.
     async fn refresh(&self) -> Result<bool, Problem> {
@@ -99,6 +103,7 @@ impl Site {
             .route("/v1/chains/{name}/rules", get(rules))
             .route("/v1/chains/{name}/final/{number}", get(final_block))
             .route("/v1/chains/{name}/events", get(events::chain_events))
+            .route("/v1/chains/{name}/history", get(history::history))
             .route("/v1/status", get(status))
             .route("/healthz", get(health))
             .route("/readyz", get(readiness))
@@ -168,6 +173,7 @@ impl Site {
         rules,
         final_block,
         events::chain_events,
+        history::history,
         status,
         health,
         readiness,
@@ -209,15 +215,15 @@ impl Wait {
     }
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Since {
+pub(super) struct Since {
     /// The caller has this epoch's genesis, so the links that lead up to it are left out.
     since: Option<u32>,
 }
 
 impl Since {
-    fn trim(&self, mut proof: Proof) -> Json<Proof> {
+    pub fn trim(self, mut proof: Proof) -> Json<Proof> {
         proof.links.retain(|link| Some(link.epoch) > self.since);
         Json(proof)
     }
@@ -330,9 +336,13 @@ async fn rules(
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
     let rules = site.current(hint, || site.reads.rules(&name, number, hash)).await?;
-    let json = serde_json::to_vec(&rules).map_err(|error| Code::Internal.because(error))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], send(&site.limits, json.into())?)
-        .into_response())
+    send_json(&site.limits, &rules)
+}
+
+/// For an answer that may be large.
+pub(super) fn send_json(limits: &Limits, value: &impl Serialize) -> Result<Response, Problem> {
+    let json = serde_json::to_vec(value).map_err(|error| Code::Internal.because(error))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], send(limits, json.into())?).into_response())
 }
 
 /// The finality proof of a chain's block, by number.

@@ -145,7 +145,7 @@ async fn if_lasting(api: &Api, life: Life, response: Response) -> Result<Respons
 #[test]
 fn a_chain_cannot_be_named_so_that_its_tips_outlast_the_closing() {
     for name in ["held", "final", "change", "status", "header", "blocks"] {
-        for route in ["", "/rules", "/proof", "/events"] {
+        for route in ["", "/rules", "/proof", "/events", "/history"] {
             assert_eq!(life(&format!("/v1/chains/{name}{route}")), Life::Ends);
         }
         assert_eq!(life(&format!("/v1/chains/{name}/final/1")), Life::Found);

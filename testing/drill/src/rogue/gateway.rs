@@ -33,9 +33,16 @@ pub fn gateway(orders: &str) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let link = Link::new(links, place);
         let client = Client::over(validator_set.clone(), || link.carrier());
-        let (token, force_block) = (None, None);
-        let config =
-            lattice_gateway::Config { validator_set, chain, producer, data, token, force_block };
+        let (token, force_block, archive) = Default::default();
+        let config = lattice_gateway::Config {
+            validator_set,
+            chain,
+            producer,
+            data,
+            token,
+            force_block,
+            archive,
+        };
         Ok(lattice_gateway::serve_through(client, config, TcpListener::bind(listen).await?).await?)
     })
 }

@@ -1,0 +1,163 @@
+//! Fetching every final block that the archive lacks, whoever handed it in. The oldest come first,
+//! since they expire first.
+
+use super::{ALONE, Archive, IMPLIED, Kept, WHOLE};
+use crate::{Gateway, disk::DiskError, proofs::MOST_KEPT_HEADERS};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lattice_client::Client;
+use lattice_http::{Code, Problem};
+use lattice_protocol::{Proof, ValidatorSet};
+use std::{convert::Infallible, ops::Range, time::Duration};
+use tokio::time::sleep;
+
+const AT_ONCE: usize = 4;
+/// After a failure, and between looks for damage that readers have found.
+const PAUSE: Duration = Duration::from_secs(1);
+/// How many more validators are asked for a proof, if one may have padded it.
+const SHORTER_TRIES: usize = 3;
+
+/// `None` if the validators no longer keep it.
+fn if_kept<T>(answer: Result<T, lattice_client::Error>) -> Result<Option<T>, Problem> {
+    match answer {
+        Err(error) if matches!(error.code(), Some(Code::Expired | Code::NoRecord)) => Ok(None),
+        answer => Ok(Some(answer?)),
+    }
+}
+
+struct Filler<'a> {
+    gateway: &'a Gateway,
+    archive: &'a Archive,
+    /// No reader and no delivery waits for it.
+    client: Client,
+}
+
+impl Gateway {
+    pub(crate) async fn fill_archive(&self) -> Infallible {
+        let Some(archive) = &self.disk.archive else { return std::future::pending().await };
+        *archive.numbers.lock() = loop {
+            match self.in_archive(|archive, _| archive.list().map(Some)).await {
+                Ok(Some(listed)) => break listed,
+                _ => sleep(PAUSE).await,
+            }
+        };
+        let filler = Filler { gateway: self, archive, client: self.client.apart().polling() };
+        loop {
+            let newest = self.ledger.borrow().final_number();
+            let gaps = Vec::from_iter(archive.numbers.lock().done.gaps(&(1..newest + 1)));
+            for gap in gaps {
+                filler.fill(gap).await;
+            }
+            self.until(PAUSE, |ledger| ledger.final_number() > newest).await;
+        }
+    }
+}
+
+impl Filler<'_> {
+    /// A block that fails holds up no later one, and is left for the next call.
+    async fn fill(&self, gap: Range<u64>) {
+        let start = self.first_with_proof(gap.clone()).await;
+        let keep = |number| async move {
+            self.gateway.until(Duration::MAX, |ledger| ledger.freshness.is_moving()).await;
+            if let Err(problem) = self.keep(number).await {
+                tracing::debug!(number, %problem, "a block is not in the archive yet");
+                sleep(PAUSE).await;
+            }
+        };
+        stream::iter(start..gap.end).for_each_concurrent(AT_ONCE, keep).await;
+        if gap.start < start && self.may_settle(gap.start..start) {
+            let settle =
+                move |it: &Archive, network: &_| it.settle(network, gap.start..start).map(Some);
+            _ = self.gateway.in_archive(settle).await;
+        }
+    }
+
+    /// Whether the block after these is kept, if there is one, and none of them is still in the queue.
+    fn may_settle(&self, expired: Range<u64>) -> bool {
+        let ledger = self.gateway.ledger.borrow();
+        ledger.alive.range(expired.clone()).next().is_none()
+            && (expired.end > ledger.final_number()
+                || self.archive.numbers.lock().done.contains(&expired.end))
+    }
+
+    /// Proofs expire in order, and each denial takes a third of the validators. So it bisects.
+    async fn first_with_proof(&self, Range { mut start, mut end }: Range<u64>) -> u64 {
+        let mut probe = start;
+        while start < end {
+            match self.proof(probe).await {
+                Ok(None) => start = probe + 1,
+                _ => end = probe,
+            }
+            probe = start.midpoint(end);
+        }
+        start
+    }
+
+    async fn proof(&self, number: u64) -> Result<Option<Proof>, Problem> {
+        let chain = &self.gateway.chain;
+        let known = self.gateway.ledger.borrow().final_proof(chain, number).cloned();
+        match known {
+            None => if_kept(self.client.final_block(chain, number).await),
+            known => Ok(known),
+        }
+    }
+
+    async fn keep(&self, number: u64) -> Result<(), Problem> {
+        let mut proof = self.proof(number).await?.ok_or(Code::Expired.because("just now"))?;
+        let length = |proof: &Proof| proof.finality_certificate.headers.len();
+        for _ in 0..SHORTER_TRIES {
+            if length(&proof) > MOST_KEPT_HEADERS
+                && let Ok(other) = self.client.final_block(&self.gateway.chain, number).await
+            {
+                proof = std::cmp::min_by_key(proof, other, length);
+            }
+        }
+        let bundle = self.bundle(&proof).await?;
+        let write = move |archive: &Archive, _: &_| {
+            match &bundle {
+                Some(bundle) => archive.put_block(&proof.header, bundle)?,
+                None => tracing::error!(number, "the archive lacks a bundle that has expired"),
+            }
+            archive.put_final(number, bundle.map_or(ALONE, |_| WHOLE), Some(&proof)).map(Some)
+        };
+        self.gateway.in_archive(write).await.map(drop)
+    }
+
+    /// The gateway's own blocks move from the queue to the archive, so it looks in that order.
+    async fn bundle(&self, proof: &Proof) -> Result<Option<Bytes>, Problem> {
+        let header = proof.header.clone();
+        if let Ok(draft) = self.gateway.on_disk(move |disk| disk.load(&header)).await {
+            return Ok(Some(draft.bundle));
+        }
+        let kept = Kept { header: proof.header.clone(), witness: proof.clone() };
+        match self.gateway.in_archive(move |it, network| it.bundle(network, &kept)).await? {
+            None => if_kept(self.client.bundle(proof.ruling.block).await),
+            kept => Ok(kept),
+        }
+    }
+}
+
+impl Archive {
+    /// For blocks whose proofs have `expired`. Those that were in the gateway's queue are here, and
+    /// each is final if its child is. The others are lost.
+    fn settle(&self, network: &ValidatorSet, mut expired: Range<u64>) -> Result<(), DiskError> {
+        let mut child = self.by_number(network, expired.end)?;
+        while let Some(Kept { header, witness }) = child.take().filter(|_| !expired.is_empty())
+            && let Some((header, _)) = self.block(header.parent)?
+            && let parent = (Kept { header, witness })
+            && self.bundle(network, &parent)?.is_some()
+        {
+            expired.end -= 1;
+            self.put_final(expired.end, IMPLIED, None)?;
+            child = Some(parent);
+        }
+        if !expired.is_empty() {
+            let (first, last) = (expired.start, expired.end - 1);
+            tracing::error!(first, last, "the archive lacks blocks that have expired");
+            let mut numbers = self.numbers.lock();
+            numbers.done.insert(expired.clone());
+            numbers.lost.insert(expired);
+        }
+        Ok(())
+    }
+}

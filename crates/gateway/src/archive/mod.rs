@@ -1,0 +1,165 @@
+//! A chain's final bundles and proofs, kept for good.
+//!
+//! | file | holds |
+//! |---|---|
+//! | `owner` | the format's version, the network's first genesis and the chain; locked while a gateway runs |
+//! | `blocks/ID3/ID` | a line with the header as JSON, and then the bundle. The block need not be final |
+//! | `final/THOUSANDS/NUMBER.json` | the finality proof. It is written after the block's file |
+//! | `final/THOUSANDS/NUMBER.alone.json` | the proof of a block whose bundle had expired |
+//! | `final/THOUSANDS/NUMBER.implied` | nothing. The proof had expired, but the block is here, and its child names it |
+//!
+//! No file changes its meaning, and each is verified when it is read. So archives are merged by
+//! copying one over the other.
+
+mod fill;
+mod reads;
+
+pub(crate) use reads::or_network;
+
+use crate::disk::{DiskError, at, claim};
+use lattice_client::describes;
+use lattice_protocol::{BlockId, ChainName, Header, Proof, ProofError, ValidatorSet, format};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tokio::sync::Semaphore;
+
+/// Reads that are verified at once. More wait their turn.
+const READERS: usize = 4;
+
+const WHOLE: &str = "json";
+const ALONE: &str = "alone.json";
+const IMPLIED: &str = "implied";
+
+pub(crate) struct Archive {
+    root: PathBuf,
+    chain: ChainName,
+    numbers: Mutex<Numbers>,
+    readers: Arc<Semaphore>,
+    lock: File,
+}
+
+/// It decides what is fetched, and no answer.
+#[derive(Default)]
+struct Numbers {
+    /// Those that need not be fetched.
+    done: RangeSet<u64>,
+    /// Those among them whose bundles neither the archive nor the validators have.
+    lost: RangeSet<u64>,
+}
+
+/// A final block, and the proof of it or of a descendant.
+struct Kept {
+    header: Header,
+    witness: Proof,
+}
+
+impl Kept {
+    fn proof(self) -> Option<Proof> {
+        (self.witness.header == self.header).then_some(self.witness)
+    }
+
+    fn has_bundle(&self, network: &ValidatorSet, bundle: &[u8]) -> bool {
+        let fits = |own: &ValidatorSet| Ok::<_, ProofError>(describes(own, &self.header, bundle));
+        network.in_epoch_of(&self.witness, fits) == Ok(true)
+    }
+}
+
+impl Archive {
+    pub fn open(root: &Path, network: &ValidatorSet, chain: &ChainName) -> Result<Self, DiskError> {
+        fs::create_dir_all(root).map_err(at(root))?;
+        let first = network.ancestry().last().unwrap_or(network).hash();
+        let owner = format!("archive-{}:{first}:{chain}\n", format::GATEWAY_ARCHIVE.version);
+        let lock = claim(root, &owner).map_err(|error| match error {
+            DiskError::Io(..) => error,
+            _ => DiskError::ForeignArchive(root.into()),
+        })?;
+        lattice_files::make_folder(&root.join("final")).map_err(at(root))?;
+        let (numbers, readers) = (Mutex::default(), Semaphore::new(READERS).into());
+        Ok(Self { root: root.into(), chain: chain.clone(), numbers, readers, lock })
+    }
+
+    /// Keeps a block that is final, or may be.
+    pub fn put_block(&self, header: &Header, bundle: &[u8]) -> Result<(), DiskError> {
+        let line = serde_json::to_vec(header).expect("a header is plain data");
+        self.write(&self.block_path(header.id()), &[&line, &b"\n"[..], bundle].concat())
+    }
+
+    fn put_final(&self, number: u64, kind: &str, proof: Option<&Proof>) -> Result<(), DiskError> {
+        let json = proof.map(|it| serde_json::to_vec(it).expect("a proof is plain data"));
+        self.write(&self.final_path(number, kind), &json.unwrap_or_default())?;
+        self.numbers.lock().note(number, kind);
+        Ok(())
+    }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+        if !lattice_files::is_at(&self.lock, &self.root.join("owner")).map_err(at(&self.root))? {
+            return Err(DiskError::Replaced(self.root.clone()));
+        }
+        if !fs::read(path).is_ok_and(|there| there == bytes) {
+            lattice_files::replace(path, bytes, lattice_files::PUBLIC).map_err(at(path))?;
+        }
+        // Whoever made the file or its folders may have been killed before their names were synced.
+        let mut folders = path.ancestors().skip(1).take(3);
+        folders.try_for_each(lattice_files::sync).map_err(at(path))
+    }
+
+    fn block_path(&self, id: BlockId) -> PathBuf {
+        let name = id.to_string();
+        self.root.join("blocks").join(&name[..3]).join(&name)
+    }
+
+    fn final_path(&self, number: u64, kind: &str) -> PathBuf {
+        self.root.join(format!("final/{}/{number}.{kind}", number / 1000))
+    }
+
+    /// Goes by names alone.
+    fn list(&self) -> Result<Numbers, DiskError> {
+        let (root, mut whole, mut all) =
+            (self.root.join("final"), RangeSet::new(), Numbers::default());
+        for folder in fs::read_dir(&root).map_err(at(&root))? {
+            let folder = folder.map_err(at(&root))?.path();
+            let files = match fs::read_dir(&folder) {
+                Err(error) if error.kind() == ErrorKind::NotADirectory => continue,
+                files => files.map_err(at(&folder))?,
+            };
+            for file in files {
+                let name = file.map_err(at(&folder))?.file_name();
+                let parts = name.to_str().and_then(|name| name.split_once('.'));
+                let parts = parts.and_then(|(number, kind)| Some((number.parse().ok()?, kind)));
+                match parts.filter(|&(number, _)| number < u64::MAX) {
+                    Some((number, WHOLE | IMPLIED)) => whole.insert(number..number + 1),
+                    Some((number, ALONE)) => all.note(number, ALONE),
+                    _ => {}
+                }
+            }
+        }
+        for range in whole {
+            all.lost.remove(range.clone());
+            all.done.insert(range);
+        }
+        Ok(all)
+    }
+
+    /// How many blocks up to `newest` are yet to be fetched, and how many never can be.
+    pub fn lacks(&self, newest: u64) -> [u64; 2] {
+        let Numbers { done, lost } = &*self.numbers.lock();
+        let behind = done.gaps(&(1..newest + 1)).map(|gap| gap.end - gap.start).sum();
+        [behind, lost.iter().map(|range| range.end - range.start).sum()]
+    }
+}
+
+impl Numbers {
+    fn note(&mut self, number: u64, kind: &str) {
+        self.done.insert(number..number + 1);
+        match kind {
+            ALONE => self.lost.insert(number..number + 1),
+            _ => self.lost.remove(number..number + 1),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Answers from the archive. What it lacks is left to the validators, so a gap gets their 410.
+
+use super::{ALONE, Archive, IMPLIED, Kept, WHOLE};
+use crate::{
+    Gateway,
+    disk::{DiskError, at},
+};
+use bytes::Bytes;
+use lattice_client::blocking;
+use lattice_http::{Code, Problem};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet};
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Read},
+    path::Path,
+};
+
+fn if_there<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>, DiskError> {
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(at(path)),
+    }
+}
+
+impl Archive {
+    /// The block's header, and its file from the bundle on.
+    pub(super) fn block(
+        &self,
+        id: BlockId,
+    ) -> Result<Option<(Header, BufReader<File>)>, DiskError> {
+        let path = self.block_path(id);
+        let Some(file) = if_there(&path, File::open(&path))? else { return Ok(None) };
+        let (mut file, mut line) = (BufReader::new(file), Vec::new());
+        file.read_until(b'\n', &mut line).map_err(at(&path))?;
+        let header = serde_json::from_slice::<Header>(&line).ok();
+        Ok(header.filter(|header| header.id() == id).zip(Some(file)))
+    }
+
+    fn proof(&self, network: &ValidatorSet, number: u64) -> Result<Option<Proof>, DiskError> {
+        let holds = |it: &Proof| {
+            (&it.header.chain, it.header.number) == (&self.chain, number)
+                && it.verify(network).is_ok()
+        };
+        for path in [WHOLE, ALONE].map(|kind| self.final_path(number, kind)) {
+            let Some(json) = if_there(&path, fs::read(&path))? else { continue };
+            match serde_json::from_slice(&json).ok().filter(holds) {
+                Some(proof) => return Ok(Some(proof)),
+                None => self.fetch_again(number, &path),
+            }
+        }
+        Ok(None)
+    }
+
+    fn fetch_again(&self, number: u64, path: &Path) {
+        let mut numbers = self.numbers.lock();
+        if numbers.done.contains(&number) && !numbers.lost.contains(&number) {
+            tracing::warn!(path = %path.display(), "a file of the archive is damaged or gone");
+            numbers.done.remove(number..number + 1);
+        }
+    }
+
+    pub(super) fn by_number(
+        &self,
+        network: &ValidatorSet,
+        number: u64,
+    ) -> Result<Option<Kept>, DiskError> {
+        for above in number..u64::MAX {
+            if let Some(witness) = self.proof(network, above)? {
+                let mut header = witness.header.clone();
+                while header.number > number {
+                    let Some((parent, _)) = self.block(header.parent)? else {
+                        self.fetch_again(number, &self.block_path(header.parent));
+                        return Ok(None);
+                    };
+                    header = parent;
+                }
+                // A reader who asks by id could not tell which number to fetch again.
+                if self.block(header.id())?.is_none() {
+                    self.fetch_again(number, &self.block_path(header.id()));
+                }
+                return Ok(Some(Kept { header, witness }));
+            }
+            if !fs::exists(self.final_path(above, IMPLIED)).map_err(at(&self.root))? {
+                self.fetch_again(number, &self.final_path(above, WHOLE));
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn by_id(&self, network: &ValidatorSet, id: BlockId) -> Result<Option<Kept>, DiskError> {
+        let Some((header, _)) = self.block(id)? else { return Ok(None) };
+        Ok(self.by_number(network, header.number)?.filter(|kept| kept.header == header))
+    }
+
+    pub(super) fn bundle(
+        &self,
+        network: &ValidatorSet,
+        kept: &Kept,
+    ) -> Result<Option<Bytes>, DiskError> {
+        let (id, mut bundle) = (kept.header.id(), Vec::new());
+        if let Some((_, mut file)) = self.block(id)? {
+            file.read_to_end(&mut bundle).map_err(at(&self.block_path(id)))?;
+        }
+        if kept.has_bundle(network, &bundle) {
+            return Ok(Some(bundle.into()));
+        }
+        self.fetch_again(kept.header.number, &self.block_path(id));
+        Ok(None)
+    }
+}
+
+/// What the archive has, if there is one.
+type Found<T> = Result<Option<T>, Problem>;
+
+/// An archive that cannot be read may have what the validators deny.
+pub(crate) async fn or_network<T>(
+    found: Found<T>,
+    network: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    match found {
+        Ok(Some(kept)) => Ok(kept),
+        Ok(None) => network.await,
+        Err(unreadable) => network.await.map_err(|problem| match problem.code {
+            Code::Expired | Code::NoRecord => unreadable,
+            _ => problem,
+        }),
+    }
+}
+
+impl Gateway {
+    pub(super) async fn in_archive<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Option<T>, DiskError> + Send + 'static,
+    ) -> Found<T> {
+        let Some(archive) = self.disk.archive.clone() else { return Ok(None) };
+        let network = self.client.validator_set().clone();
+        blocking(move || work(&archive, &network)).await.map_err(|error| {
+            tracing::error!(%error, "the gateway's archive fails");
+            Code::Unavailable.because("the gateway cannot use its archive")
+        })
+    }
+
+    /// Verifying takes a core, so readers take turns. One who hangs up keeps its turn until the work ends.
+    async fn read_archive<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Option<T>, DiskError> + Send + 'static,
+    ) -> Found<T> {
+        let Some(archive) = &self.disk.archive else { return Ok(None) };
+        let turn = archive.readers.clone().acquire_owned().await;
+        self.in_archive(move |archive, network| (work(archive, network), turn).0).await
+    }
+
+    /// A block that the gateway carries, or has just seen final, waits for no turn.
+    async fn kept_by_id(&self, id: BlockId) -> Found<Kept> {
+        let is_recent = |it: &crate::Ledger| it.proof(id).is_some() || it.alive(id).is_some();
+        if is_recent(&self.ledger.borrow()) {
+            return Ok(None);
+        }
+        self.read_archive(move |archive, network| archive.by_id(network, id)).await
+    }
+
+    async fn kept_by_number(&self, name: &ChainName, number: u64) -> Found<Kept> {
+        if *name != self.chain {
+            return Ok(None);
+        }
+        self.read_archive(move |archive, network| archive.by_number(network, number)).await
+    }
+
+    pub(crate) async fn kept_header_of(&self, id: BlockId) -> Found<Header> {
+        Ok(self.kept_by_id(id).await?.map(|kept| kept.header))
+    }
+
+    pub(crate) async fn kept_header_at(&self, name: &ChainName, number: u64) -> Found<Header> {
+        Ok(self.kept_by_number(name, number).await?.map(|kept| kept.header))
+    }
+
+    pub(crate) async fn kept_proof(&self, id: BlockId) -> Found<Proof> {
+        Ok(self.kept_by_id(id).await?.and_then(Kept::proof))
+    }
+
+    pub(crate) async fn kept_proof_at(&self, name: &ChainName, number: u64) -> Found<Proof> {
+        Ok(self.kept_by_number(name, number).await?.and_then(Kept::proof))
+    }
+
+    pub(crate) async fn kept_bundle(&self, id: BlockId) -> Found<Bytes> {
+        self.read_archive(move |archive, network| {
+            archive.by_id(network, id)?.map_or(Ok(None), |kept| archive.bundle(network, &kept))
+        })
+        .await
+    }
+}

@@ -1,0 +1,147 @@
+//! A gateway's archive and pages of history, where validators say what a test wants.
+
+use crate::stand_in::{Gateway, Validators, no, until};
+use axum::{Json, response::IntoResponse};
+use lattice_client::{Client, Code};
+use lattice_http::history::{FinalBlock, HistoryPage};
+use lattice_protocol::{Entry, Header, Proof};
+use lattice_relay::testing::chain;
+use serde_json::{Value, json};
+use std::{fs, sync::Arc};
+use tempfile::{TempDir, tempdir};
+
+const HISTORY: &str = "/v1/chains/chain-0/history?bundles=true";
+
+/// A gateway with three blocks in its queue, and the proofs that they will get.
+async fn three_blocks() -> (Arc<Validators>, Gateway, TempDir, Vec<Proof>) {
+    let (validators, archive) = (Validators::start(4).await, tempdir().unwrap());
+    let folder = Some(archive.path().into());
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    let (mut net, mut proofs) = (validators.net(), Vec::new());
+    net.step(&net.commitments_due());
+    for (serial, bundle) in (0..).zip(["a", "b", "c"]) {
+        let status = gateway.patiently("", bundle).await.1;
+        let header: Header = serde_json::from_value(status["header"].clone()).unwrap();
+        net.step(&[Entry::Candidate(Box::new(net.candidate(header)))]);
+        let ruled = net.approve(serial);
+        proofs.push(net.proof(&ruled, 0));
+    }
+    (validators, gateway, archive, proofs)
+}
+
+/// The last of `kept` becomes the final tip. All bundles and all other proofs have expired.
+fn keep_only(validators: &Validators, kept: &[Proof]) {
+    let (tip, kept) = (kept.last().unwrap().header.tip(), kept.to_vec());
+    validators.script(move |_, path| {
+        let proof = match path {
+            ["blocks", id, "ruling"] => kept.iter().find(|it| it.ruling.block.to_string() == *id),
+            [_, _, "final", at] if at.parse::<u64>().unwrap() <= tip.number => {
+                kept.iter().find(|it| it.header.number.to_string() == *at)
+            }
+            ["blocks", ..] => None,
+            ["hand-in" | "admission"] => return no(Code::Stale),
+            _ => return None,
+        };
+        proof.map(|it| Json(it).into_response()).or(no(Code::Expired))
+    });
+    let mut info = validators.chain.lock();
+    (info.finalized, info.included) = (tip, tip);
+}
+
+async fn settles_with(gateway: &Gateway, lost: u64) {
+    let lost = format!("archive_lost_blocks {lost}\n");
+    until(async || {
+        let answer = gateway.http.get(format!("{}/metrics", gateway.url)).send().await.ok()?;
+        let text = answer.text().await.ok()?;
+        let lines = ["final_number 3\n", "archive_behind_blocks 0\n", &lost];
+        lines.iter().all(|line| text.contains(line)).then_some(())
+    })
+    .await;
+}
+
+/// All blocks that a follower gets after this number, and the status with which that ends.
+async fn follow(gateway: &Gateway, mut after: Value) -> (Vec<Value>, u16) {
+    let mut blocks = Vec::new();
+    loop {
+        let path = format!("{HISTORY}&after={after}");
+        let answer = until(async || Some(gateway.get(&path).await).filter(|it| it.0 != 503));
+        let (status, page) = answer.await;
+        blocks.extend(page["blocks"].as_array().into_iter().flatten().cloned());
+        after = page["next"].clone();
+        if after.is_null() {
+            return (blocks, status);
+        }
+    }
+}
+
+#[tokio::test]
+async fn own_blocks_whose_proofs_expired_unseen_are_proven_by_their_child() {
+    let (validators, gateway, _archive, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs[2..]);
+    settles_with(&gateway, 0).await;
+    let (blocks, end) = follow(&gateway, json!(0)).await;
+    let parts = Vec::from_iter(blocks.iter().map(|it| [&it["bundle"], &it["proof"]]));
+    assert_eq!((json!(parts), end), (json!([["61", null], ["62", null], ["63", proofs[2]]]), 200));
+    let first = format!("/v1/blocks/{}", proofs[0].ruling.block);
+    assert_eq!(gateway.get(&first).await.1["stage"], "final");
+    assert_eq!(gateway.get(&format!("{first}/proof")).await.0, 410);
+}
+
+#[tokio::test]
+async fn damage_is_repaired_or_is_a_gap_and_is_never_served() {
+    let (validators, gateway, archive, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs);
+    settles_with(&gateway, 0).await;
+    let queue = gateway.data.path().join("queue");
+    until(async || fs::read_dir(&queue).ok()?.next().is_none().then_some(())).await;
+    let whole = follow(&gateway, json!(0)).await;
+    assert_eq!((whole.0.len(), whole.1), (3, 200));
+
+    let (proof, good) = (archive.path().join("final/0/2.json"), json!(proofs[1]));
+    fs::write(&proof, json!(Proof { index: 1, ..proofs[1].clone() }).to_string()).unwrap();
+    assert_eq!(follow(&gateway, json!(0)).await, whole);
+    let kept = || serde_json::from_slice::<Value>(&fs::read(&proof).ok()?).ok();
+    until(async || kept().filter(|it| *it == good)).await;
+    settles_with(&gateway, 0).await;
+
+    let id = proofs[1].ruling.block.to_string();
+    let block = archive.path().join("blocks").join(&id[..3]).join(&id);
+    fs::write(&block, fs::read_to_string(&block).unwrap().replace("\nb", "\nx")).unwrap();
+    assert_eq!(follow(&gateway, json!(0)).await, (whole.0[..1].to_vec(), 410));
+    assert_eq!(follow(&gateway, json!(2)).await, (whole.0[2..].to_vec(), 200));
+    settles_with(&gateway, 1).await;
+}
+
+#[tokio::test]
+async fn a_block_stays_in_the_queue_until_the_archive_can_take_it() {
+    let (validators, gateway, archive, proofs) = three_blocks().await;
+    let obstacle = archive.path().join("blocks");
+    fs::write(&obstacle, "").unwrap();
+    keep_only(&validators, &proofs);
+    let why = async || gateway.get("/readyz").await.1["detail"].as_str()?.find("disk");
+    until(why).await;
+    assert_eq!(fs::read_dir(gateway.data.path().join("queue")).unwrap().count(), 3);
+    fs::remove_file(obstacle).unwrap();
+    settles_with(&gateway, 0).await;
+    assert_eq!(follow(&gateway, json!(0)).await.0.len(), 3);
+}
+
+#[tokio::test]
+async fn the_library_takes_no_page_with_a_gap_a_forgery_or_a_false_end() {
+    let (validators, _gateway, _archive, proofs) = three_blocks().await;
+    let forged = Proof { index: 1, ..proofs[0].clone() };
+    let gap = vec![proofs[0].clone(), proofs[2].clone()];
+    for lie in [Vec::new(), proofs[1..].to_vec(), gap, vec![forged]] {
+        let truth = proofs.clone();
+        validators.script(move |at, path| {
+            let block = |it: &Proof| FinalBlock::new(it.header.clone(), Some(it.clone()));
+            let blocks = if at == 0 { &lie } else { &truth }.iter().map(block).collect();
+            let page = Json(HistoryPage { blocks, next: None });
+            matches!(path, [_, _, "history"]).then(|| page.into_response())
+        });
+        for _ in 0..16 {
+            let client = Client::new(validators.set.clone());
+            assert_eq!(client.history(&chain(0), 0, 2).await.unwrap(), proofs[..2]);
+        }
+    }
+}

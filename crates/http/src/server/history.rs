@@ -1,0 +1,129 @@
+//! A range of a chain's history, in one request.
+//!
+//! A page ends before the first block that cannot be given, for whatever reason. The next request
+//! begins with that block, and gets its error. So no gap is ever inside a page, or passed over.
+
+use super::{
+    Caller, Hint, Path, Permit, Query, Site,
+    rate::Meter,
+    routes::{Since, send_json},
+};
+use crate::{
+    Code, Problem,
+    history::{FinalBlock, HistoryPage, PAGE_BLOCKS},
+};
+use axum::{Extension, extract::State, response::Response};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use lattice_protocol::{ChainName, Proof};
+use serde::Deserialize;
+use std::{future::ready, num::NonZeroU64, time::Duration};
+use tokio::time::sleep;
+use utoipa::IntoParams;
+
+/// A page takes no further block once it has this much JSON.
+const PAGE_BYTES: usize = 4 << 20;
+/// Nor after this long from its first block.
+const PAGE_TIME: Duration = Duration::from_secs(1);
+const PROOFS_AT_ONCE: usize = 8;
+/// Half of a validator's places for rebuilding large bundles.
+const BUNDLES_AT_ONCE: usize = 4;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Range {
+    /// Start after this block number. By default, with the first block.
+    #[serde(default)]
+    after: u64,
+    /// The most blocks wanted. By default, and at most, 256.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    count: Option<NonZeroU64>,
+    /// Also give each block's bundle.
+    // It saves a request for each block. It is off because a validator must rebuild each bundle. Turn it
+    // on to rebuild a chain's state. See `journal/history-and-archives.md`.
+    #[serde(default)]
+    bundles: bool,
+}
+
+/// A chain's final blocks in order, with their proofs.
+#[utoipa::path(get, path = "/v1/chains/{name}/history",
+    params(("name" = ChainName, Path), Range, Hint, Since),
+    responses((status = 200, description = "One page", body = HistoryPage)))]
+pub(super) async fn history(
+    State(site): State<Site>,
+    Path(name): Path<ChainName>,
+    Query(Range { after, count, bundles }): Query<Range>,
+    Query(hint): Query<Hint>,
+    Query(since): Query<Since>,
+    meter: Option<Extension<Meter>>,
+) -> Result<Response, Problem> {
+    let (site, name, first) = (&site, &name, after.saturating_add(1));
+    let last = after.saturating_add(count.map_or(PAGE_BLOCKS, u64::from).min(PAGE_BLOCKS));
+    let read = |wait| site.reads.final_block(name, first, wait);
+    let start = match site.denying((Duration::ZERO, hint), read).await {
+        Err(problem) if problem.code == Code::NotFinal => {
+            return send_json(&site.limits, &HistoryPage::default());
+        }
+        proof => site.with_header((name, first), since, proof).await?,
+    };
+    let later = stream::iter(first..last).map(|before| async move {
+        let proof = site.reads.poll_final_block(name, before + 1, Duration::ZERO).await;
+        site.with_header((name, before + 1), since, proof).await
+    });
+    let paid = |block| ready(meter.as_ref().map_or(Ok(()), |it| it.count()).map(|()| block));
+    let blocks = stream::iter([Ok(start)]).chain(later.buffered(PROOFS_AT_ONCE).and_then(paid));
+    let (seats, room) = (site.limits.waits.take(PROOFS_AT_ONCE)?, site.limits.downloads.take(0)?);
+    let page = seats.hold(room.hold(fill(site, blocks.boxed(), bundles, &room))).await???;
+    drop(room);
+    send_json(&site.limits, &page)
+}
+
+/// Fails only if the first block does.
+async fn fill(
+    site: &Site,
+    blocks: impl Stream<Item = Result<FinalBlock, Problem>> + Send,
+    bundles: bool,
+    room: &Permit,
+) -> Result<HistoryPage, Problem> {
+    let mut bytes = 0;
+    let fitting = blocks.try_take_while(move |block| {
+        if bytes >= PAGE_BYTES {
+            return ready(Ok(false));
+        }
+        let size = serde_json::to_vec(block).map_or(0, |json| json.len())
+            + usize::from(bundles) * 2 * block.header.bundle_bytes as usize;
+        bytes += size;
+        ready(room.grow(size).map(|()| true))
+    });
+    let whole = fitting.map(|block| async move {
+        let mut block = block?;
+        if bundles {
+            block.bundle = site.reads.bundle(block.id, Caller::current()).await?;
+        }
+        Ok::<_, Problem>(block)
+    });
+    let mut whole = whole.buffered(BUNDLES_AT_ONCE).boxed();
+    let mut blocks = Vec::from_iter(whole.try_next().await?);
+    let mut rest = whole.take_until(Box::pin(sleep(PAGE_TIME)));
+    while let Some(Ok(block)) = rest.next().await {
+        blocks.push(block);
+    }
+    Ok(HistoryPage { next: blocks.last().map(|block| block.header.number), blocks })
+}
+
+impl Site {
+    /// The final block whose `proof` was asked for. An archive may have it without one.
+    pub(super) async fn with_header(
+        &self,
+        (name, number): (&ChainName, u64),
+        since: Since,
+        proof: Result<Proof, Problem>,
+    ) -> Result<FinalBlock, Problem> {
+        match proof {
+            Ok(proof) => Ok(FinalBlock::new(proof.header.clone(), Some(since.trim(proof).0))),
+            Err(gone) if gone.code == Code::Expired => {
+                Ok(FinalBlock::new(self.reads.kept_header(name, number).await?.ok_or(gone)?, None))
+            }
+            Err(problem) => Err(problem),
+        }
+    }
+}
