@@ -186,3 +186,22 @@ fn a_proof_of_the_first_release_verifies_and_its_network_is_refused_by_version()
     assert!(!lattice(&format!("verify --block {} proof.json", BlockId::ZERO)).status.success());
     assert!(String::from_utf8_lossy(&lattice("status").stderr).contains("format version 1"));
 }
+
+#[test]
+#[ignore = "slow"]
+fn the_command_agrees_with_every_vector() {
+    let vectors = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/proofs");
+    let read = |name: &str| std::fs::read_to_string(format!("{vectors}/{name}")).unwrap();
+    let papers = Papers::new();
+    for case in serde_json::from_str::<Vec<Value>>(&read("cases.json")).unwrap() {
+        let [genesis, mut proof] = ["genesis", "proof"].map(|it| read(case[it].as_str().unwrap()));
+        let edit: Option<(usize, usize, String)> =
+            serde_json::from_value(case["edit"].clone()).unwrap();
+        edit.inspect(|(at, length, new)| proof.replace_range(*at..at + length, new));
+        std::fs::write(papers.folder.path().join("genesis"), genesis).unwrap();
+        let Output { status, stdout, .. } = papers.run(&[], proof);
+        let (code, printed) =
+            case["block"].as_str().map_or((1, String::new()), |id| (0, format!("{id}\n")));
+        assert_eq!((status.code(), stdout), (Some(code), printed.into()), "{}", case["name"]);
+    }
+}

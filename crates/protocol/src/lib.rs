@@ -27,6 +27,8 @@ mod first_genesis;
 pub mod format;
 mod founding;
 mod genesis;
+#[cfg(test)]
+mod golden;
 mod header;
 pub mod hex_text;
 mod keys;

@@ -1,0 +1,97 @@
+// From a genesis file to the epoch that it founds.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { digest, parseJson } from "./codec.mjs";
+import { CARRIED_EPOCH, difference, isValidatorSet, MAX_VALIDATORS, successorHash } from "./epochs.mjs";
+import * as formats from "./formats.mjs";
+import { refusing } from "./refusal.mjs";
+import { blsKey, holdTheirKeys, Keyring, repeatsAKey } from "./signatures.mjs";
+
+/** @import {Source} from "./codec.mjs" */
+/** @import {Epoch} from "./epochs.mjs" */
+/** @import {Genesis} from "./formats.mjs" */
+/** @typedef {[Pick<Genesis, "validators" | "beacon_key">, Partial<Epoch> & {hash: string}]} Read */
+
+/** @type {(holds: unknown, otherwise: string) => void} */
+function ensure(holds, otherwise) {
+  if (!holds) throw new Error(otherwise);
+}
+
+/** @type {(source: Source) => Read} */
+function readFirstRelease(source) {
+  const genesis = formats.firstGenesis.read(source);
+  // The same bytes could else be read without `least_checkers`, and with another number of validators.
+  const ending = new DataView(hexToBytes(genesis.registrar).buffer).getUint32(28, true);
+  const isUnique = genesis.params.least_checkers === formats.UNSTATED_CHECKERS || ending > MAX_VALIDATORS;
+  ensure(isUnique, "with this registrar's key another genesis could have the same hash");
+  return [genesis, { hash: digest("genesis", formats.firstGenesis.write(genesis)), isFirstRelease: true }];
+}
+
+/** @type {(source: Source) => Read} */
+function readCurrent(source) {
+  const genesis = formats.genesis.read(source);
+  const [{ follows, validators }, written] = [genesis, formats.genesis.write(genesis)];
+  if (!follows) return [genesis, { hash: digest("genesis", written) }];
+  const { epoch, predecessor, seats, opening } = follows;
+  const former = seats?.predecessor_keys ?? validators;
+  ensure(
+    isValidatorSet(former) && (seats ? epoch >= 2 : epoch === CARRIED_EPOCH && !opening.awaited),
+    "it does not say rightly which epoch it follows",
+  );
+  const link = {
+    epoch,
+    predecessor,
+    rest: digest("successor", written, formats.seats.write(seats)),
+    opening: digest("opening", formats.opening.write(opening)),
+    left: difference(former, validators),
+    came: difference(validators, former),
+    closing: null,
+  };
+  const links = [...(opening.awaited?.links ?? []), link];
+  return [genesis, { hash: successorHash(link, validators), number: epoch, links, isCarried: !seats }];
+}
+
+/**
+ * Reads a genesis, and checks that each validator holds its key. Keep the result for all proofs.
+ *
+ * `checkedHash` is the hash of a genesis that has passed that check before. The file must then have
+ * that hash, and the check is left out.
+ * @param {string | Uint8Array} file
+ * @param {{checkedHash?: string}} [options]
+ * @returns {Epoch}
+ * @throws {import("./refusal.mjs").Refusal}
+ */
+// `checkedHash` saves most of the time among hundreds of validators. It is off because only the caller
+// knows what it has checked. Turn it on in a page or a script that is built for one network. See
+// `journal/a-second-verifier.md`.
+export function readGenesis(file, { checkedHash } = {}) {
+  return refusing("genesis", () => {
+    const { plain, ...json } = parseJson(file);
+    const { version } = plain;
+    ensure(
+      typeof version !== "number" || version === 1 || version === 2,
+      `it has format version ${version}, and this software reads only 1 and 2`,
+    );
+    const read = version === 1 ? readFirstRelease : readCurrent;
+    const [{ validators: keys, beacon_key }, own] = read({ ...json, path: "", isExact: false });
+    ensure(isValidatorSet(keys), `it must list 4 to ${MAX_VALIDATORS} validators, in order of identity key`);
+    ensure(!repeatsAKey(keys), "a voting key is repeated");
+    blsKey(beacon_key);
+    const keyring = new Keyring();
+    if (checkedHash === undefined) {
+      ensure(holdTheirKeys(keys, keyring), "a validator has not proven that it holds its voting key");
+    } else {
+      ensure(own.hash === checkedHash, `its hash is ${own.hash}`);
+    }
+    return {
+      number: 1,
+      links: [],
+      isFirstRelease: false,
+      isCarried: false,
+      ...own,
+      keys,
+      keyring,
+      closings: new Map(),
+    };
+  });
+}
