@@ -141,7 +141,7 @@ groups:
           summary: "{{ $labels.instance }}: A block has waited for a minute. Its status says for what."
 
       - alert: LatticeGatewayArchiveBehind
-        expr: gateway_archive_behind_blocks > 0
+        expr: gateway_archive_behind_blocks > 10 * deriv(gateway_final_number[5m])
         for: 30m
         labels: {severity: page}
         annotations:

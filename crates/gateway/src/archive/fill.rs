@@ -1,7 +1,7 @@
 //! Fetching every final block that the archive lacks, whoever handed it in. The oldest come first,
 //! since they expire first.
 
-use super::{ALONE, Archive, IMPLIED, Kept, WHOLE};
+use super::{ALONE, Archive, IMPLIED, WHOLE};
 use crate::{Gateway, disk::DiskError, proofs::MOST_KEPT_HEADERS};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -129,9 +129,9 @@ impl Filler<'_> {
         if let Ok(draft) = self.gateway.on_disk(move |disk| disk.load(&header)).await {
             return Ok(Some(draft.bundle));
         }
-        let kept = Kept { header: proof.header.clone(), witness: proof.clone() };
-        match self.gateway.in_archive(move |it, network| it.bundle(network, &kept)).await? {
-            None => if_kept(self.client.bundle(proof.ruling.block).await),
+        let id = proof.ruling.block;
+        match self.gateway.in_archive(move |it, network| it.bundle(network, id)).await? {
+            None => if_kept(self.client.bundle(id).await),
             kept => Ok(kept),
         }
     }
@@ -141,11 +141,10 @@ impl Archive {
     /// For blocks whose proofs have `expired`. Those that were in the gateway's queue are here, and
     /// each is final if its child is. The others are lost.
     fn settle(&self, network: &ValidatorSet, mut expired: Range<u64>) -> Result<(), DiskError> {
-        let mut child = self.by_number(network, expired.end)?;
-        while let Some(Kept { header, witness }) = child.take().filter(|_| !expired.is_empty())
-            && let Some((header, _)) = self.block(header.parent)?
-            && let parent = (Kept { header, witness })
-            && self.bundle(network, &parent)?.is_some()
+        let mut child = self.by_number(network, expired.end)?.map(|kept| kept.header);
+        while let Some(id) = child.filter(|_| !expired.is_empty()).map(|it| it.parent)
+            && let Some((parent, _)) = self.block(id)?
+            && self.bundle(network, id)?.is_some()
         {
             expired.end -= 1;
             self.put_final(expired.end, IMPLIED, None)?;

@@ -17,8 +17,7 @@ mod reads;
 pub(crate) use reads::or_network;
 
 use crate::disk::{DiskError, at, claim};
-use lattice_client::describes;
-use lattice_protocol::{BlockId, ChainName, Header, Proof, ProofError, ValidatorSet, format};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet, format};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use std::{
@@ -53,21 +52,10 @@ struct Numbers {
     lost: RangeSet<u64>,
 }
 
-/// A final block, and the proof of it or of a descendant.
+/// A final block. Without a proof of its own, a descendant's has shown that.
 struct Kept {
     header: Header,
-    witness: Proof,
-}
-
-impl Kept {
-    fn proof(self) -> Option<Proof> {
-        (self.witness.header == self.header).then_some(self.witness)
-    }
-
-    fn has_bundle(&self, network: &ValidatorSet, bundle: &[u8]) -> bool {
-        let fits = |own: &ValidatorSet| Ok::<_, ProofError>(describes(own, &self.header, bundle));
-        network.in_epoch_of(&self.witness, fits) == Ok(true)
-    }
+    proof: Option<Proof>,
 }
 
 impl Archive {

@@ -6,10 +6,11 @@ use crate::{
     disk::{DiskError, at},
 };
 use bytes::Bytes;
-use lattice_client::blocking;
+use lattice_client::{blocking, describes};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet};
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -78,7 +79,7 @@ impl Archive {
                 if self.block(header.id())?.is_none() {
                     self.fetch_again(number, &self.block_path(header.id()));
                 }
-                return Ok(Some(Kept { header, witness }));
+                return Ok(Some(Kept { header, proof: (above == number).then_some(witness) }));
             }
             if !fs::exists(self.final_path(above, IMPLIED)).map_err(at(&self.root))? {
                 self.fetch_again(number, &self.final_path(above, WHOLE));
@@ -93,19 +94,21 @@ impl Archive {
         Ok(self.by_number(network, header.number)?.filter(|kept| kept.header == header))
     }
 
+    /// Its id is enough to verify it, so a damaged proof does not hide it.
     pub(super) fn bundle(
         &self,
         network: &ValidatorSet,
-        kept: &Kept,
+        id: BlockId,
     ) -> Result<Option<Bytes>, DiskError> {
-        let (id, mut bundle) = (kept.header.id(), Vec::new());
-        if let Some((_, mut file)) = self.block(id)? {
-            file.read_to_end(&mut bundle).map_err(at(&self.block_path(id)))?;
-        }
-        if kept.has_bundle(network, &bundle) {
+        let Some((header, mut file)) = self.block(id)? else { return Ok(None) };
+        let (mut bundle, mut sizes) = (Vec::new(), BTreeSet::new());
+        file.read_to_end(&mut bundle).map_err(at(&self.block_path(id)))?;
+        // `describes` goes back only a few epochs.
+        let mut epochs = network.ancestry().filter(|it| sizes.insert(it.thresholds().size()));
+        if epochs.any(|epoch| describes(epoch, &header, &bundle)) {
             return Ok(Some(bundle.into()));
         }
-        self.fetch_again(kept.header.number, &self.block_path(id));
+        self.fetch_again(header.number, &self.block_path(id));
         Ok(None)
     }
 }
@@ -176,17 +179,14 @@ impl Gateway {
     }
 
     pub(crate) async fn kept_proof(&self, id: BlockId) -> Found<Proof> {
-        Ok(self.kept_by_id(id).await?.and_then(Kept::proof))
+        Ok(self.kept_by_id(id).await?.and_then(|kept| kept.proof))
     }
 
     pub(crate) async fn kept_proof_at(&self, name: &ChainName, number: u64) -> Found<Proof> {
-        Ok(self.kept_by_number(name, number).await?.and_then(Kept::proof))
+        Ok(self.kept_by_number(name, number).await?.and_then(|kept| kept.proof))
     }
 
     pub(crate) async fn kept_bundle(&self, id: BlockId) -> Found<Bytes> {
-        self.read_archive(move |archive, network| {
-            archive.by_id(network, id)?.map_or(Ok(None), |kept| archive.bundle(network, &kept))
-        })
-        .await
+        self.read_archive(move |archive, network| archive.bundle(network, id)).await
     }
 }

@@ -28,10 +28,21 @@ fn one_epoch(vectors: &mut Vectors, first: &Epoch) {
     let (plain, on) = (first.proof(), ["first", "plain"]);
     // A double cannot hold this number, nor tell it from the one below.
     let (number, parts) = (u64::MAX, 8.try_into().unwrap());
-    let full = Header { number, cpu_ms: Some(70), parts, ..header() };
+    let mail = Mail {
+        parent_mailbox: hash("parent mailbox"),
+        mailbox: hash("mailbox"),
+        body: hash("body"),
+        time_ms: 1 << 39,
+        until_ms: Some(1 << 41),
+        epoch: Some(1),
+        opens: vec![header().chain],
+        to: vec![header().chain.tag()],
+    };
+    let sparse = Some(Mail { until_ms: None, epoch: None, ..mail.clone() }.into());
+    let full = Header { number, cpu_ms: Some(70), parts, mail: Some(mail.into()), ..header() };
     vectors.genesis("first", &first.file);
     vectors.proof("plain", &plain);
-    vectors.proof("full", &first.ruling(full.clone(), RulingKind::Final, 2));
+    vectors.proof("full", &first.ruling(full, RulingKind::Final, 2));
     vectors.valid("a plain header, and the least quorum", on);
     vectors.valid("a header with every field, and three relay headers", ["first", "full"]);
     let late = RelayHeader { view: u64::MAX, ..plain.finality_certificate.headers[0] };
@@ -39,6 +50,7 @@ fn one_epoch(vectors: &mut Vectors, first: &Epoch) {
     for (name, proof) in [
         ("all have signed", Epoch { signers: 9, ..first.clone() }.proof()),
         ("a header that states only its time", of(Header { cpu_ms: Some(0), ..header() })),
+        ("a header that states only its mail", of(Header { mail: sparse, ..header() })),
         ("a header that states only its parts", of(Header { parts, ..header() })),
         (
             "the last view",
