@@ -61,7 +61,7 @@ fn the_successor_starts_with_all_that_the_old_network_had() {
     for offender in &opening.disabled {
         let ProvenOffence { offence, proof } = serde_json::from_str(&offender.evidence).unwrap();
         assert_eq!(offence.verify(&new, &proof), Ok(()));
-        assert_eq!(idle.was_dropped(&proof.header), Some(true));
+        assert_eq!(idle.drop_of(&proof.header), Some(0));
     }
 }
 

@@ -36,7 +36,9 @@ impl Client {
             request.url_mut().query_pairs_mut().append_pair("epoch", &epoch);
             pool(request)
         });
-        Self::over(validator_set, || pool.clone())
+        let mut client = Self::over(validator_set, || pool.clone());
+        Arc::get_mut(&mut client.0).expect("it has no clone yet").is_past = true;
+        client
     }
 
     /// The part of a query that spares a proof the links which this client has.

@@ -86,6 +86,8 @@ struct Shared {
     lineage: Mutex<deliver::Lineage>,
     /// Some validator has said that this epoch has closed.
     has_moved: tokio::sync::watch::Sender<bool>,
+    /// Its caller has asked the later epochs itself.
+    is_past: bool,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -114,6 +116,7 @@ impl Client {
             groups: Mutex::default(),
             lineage: Mutex::default(),
             has_moved: Default::default(),
+            is_past: false,
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };

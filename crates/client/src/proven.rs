@@ -1,6 +1,6 @@
 //! A chain's tips and terms by proof. Liars can withhold a height, and can make nothing up.
 
-use crate::{Client, Code, Error, blocking, quorum_query::Denials, sizes::Size};
+use crate::{Client, Code, Error, blocking, sizes::Size};
 use lattice_protocol::{ChainInfo, ChainName, ChainProof, Digest, ValidatorIndex};
 use std::time::Duration;
 
@@ -27,9 +27,7 @@ impl Client {
             }
             self.verified_chain(name, proof).await
         };
-        let mut denials = Denials::new(self.certain());
-        let found = self.survey(FIRST_ASKED, ask, |answer| denials.judge(answer)).await;
-        found.unwrap_or_else(|| Err(denials.undecided()))
+        self.first_of_survey(FIRST_ASKED, ask).await
     }
 
     /// Has a validator, drawn anew, wait for a relay height above `known` at which the chain's digest

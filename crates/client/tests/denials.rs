@@ -12,7 +12,10 @@ use lattice_client::{
 };
 use lattice_http::server::serve;
 use lattice_protocol::{BlockId, Head, Params, Registration, Seed, SigningKey, ValidatorSet, deal};
-use lattice_relay::testing::{chain, rules};
+use lattice_relay::{
+    State,
+    testing::{Net, chain, rules},
+};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use std::{collections::BTreeSet, sync::Arc};
@@ -24,6 +27,7 @@ const FAULTY: usize = 30;
 /// One server for all validators. Whoever a client asks first is a liar, until there are a third.
 struct Network {
     validator_set: Arc<ValidatorSet>,
+    net: Net,
     draft: Draft,
     lie: Mutex<Code>,
     liars: Mutex<BTreeSet<String>>,
@@ -38,11 +42,19 @@ impl Network {
         let (origin, hash, bundle) = (own.origin(), own.rules.hash(), Bytes::from("bundle"));
         let place = |index| (String::new(), format!("http://{address}/{index}"));
         let rng = &mut StdRng::seed_from_u64(0);
-        let genesis = deal(rng, VALIDATORS, Params::default(), vec![own], place).genesis;
-        let validator_set = ValidatorSet::new(genesis).unwrap();
+        let founded = deal(rng, VALIDATORS, Params::default(), vec![own], place);
+        let validator_set = ValidatorSet::new(founded.genesis).unwrap();
+        let net = Net {
+            state: State::genesis(&validator_set).unwrap(),
+            validator_set: validator_set.clone(),
+            keys: founded.validators.into(),
+            tickets: Arc::new([]),
+            registrar: key.clone(),
+            producer: key.clone(),
+        };
         let draft = Draft::new(&validator_set, &key, chain(0), origin, hash, Head::ZERO, bundle);
         let (lie, liars, requests) = (Code::Busy.into(), Mutex::default(), Mutex::default());
-        let network = Arc::new(Self { validator_set, draft, lie, liars, requests });
+        let network = Arc::new(Self { validator_set, net, draft, lie, liars, requests });
         let server = network.clone();
         tokio::spawn(serve(listener, Router::new().fallback(async move |uri| server.answer(&uri))));
         network
@@ -59,6 +71,10 @@ impl Network {
             _ if liars.contains(path[1]) => self.lie.lock().because("a lie").into_response(),
             ["blocks", block] if block == id => {
                 Json(BlockStatus::new(&self.draft.header.body, Stage::Saved)).into_response()
+            }
+            ["blocks", block, "stage"] if block == id => {
+                Json(self.net.stage_proof_for(uri.query().unwrap(), &self.draft.header.body, None))
+                    .into_response()
             }
             ["blocks", block, "bundle"] if block == id => self.draft.bundle.clone().into_response(),
             ["blocks", block, "ruling"] if block == id => {

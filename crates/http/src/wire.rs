@@ -188,6 +188,24 @@ impl BlockStatus {
         };
         Self::new(&proof.header, stage)
     }
+
+    /// The status of a pending block. A dispute needs `two_thirds` like votes.
+    pub fn pending(header: &Header, timeline: Timeline, two_thirds: usize) -> Self {
+        let Timeline { votes_valid: valid, votes_invalid: invalid, height, .. } = timeline;
+        let (stage, waiting_for) = match timeline {
+            Timeline { disputed_ms: Some(_), .. } if usize::from(valid) < two_thirds => (
+                Stage::Disputed,
+                Some(format!("{two_thirds} like votes: {valid} valid, {invalid} invalid")),
+            ),
+            Timeline { approved_ms: Some(_), .. } => (Stage::Approved, None),
+            Timeline { drawn_ms: Some(_), .. } => {
+                (Stage::Included, Some("its checkers' approvals".into()))
+            }
+            _ => (Stage::Included, Some(format!("the beacon of height {height}"))),
+        };
+        let plain = Self::new(header, stage);
+        Self { waiting_for: waiting_for.or(plain.waiting_for), timeline: Some(timeline), ..plain }
+    }
 }
 
 /// One validator's word that it has helped to finalize no later tips or terms of a chain than these.

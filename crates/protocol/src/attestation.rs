@@ -22,6 +22,11 @@ impl Params {
     pub fn clock_step_ms(&self) -> u64 {
         (self.retention_ms / 180).max(self.tick_ms())
     }
+
+    /// For how long proofs are kept at least. The margin is far more than a quartz clock gains.
+    pub fn proof_life_ms(&self) -> u64 {
+        2 * self.retention_ms + self.retention_ms / 96
+    }
 }
 
 #[derive(

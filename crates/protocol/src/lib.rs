@@ -39,6 +39,7 @@ pub mod merkle;
 mod needs;
 mod opening;
 mod partials;
+mod place;
 pub mod probe;
 mod proof;
 mod readers;
@@ -83,6 +84,7 @@ pub use mail::{ChainTag, LEAST_MAIL_LIMITS, MAX_NEW_RECEIVERS, MAX_RECEIVERS, Ma
 pub use needs::{Level, Needs, SOUNDNESS_BITS, TRANCHES};
 pub use opening::{Awaited, InheritedChain, Offender, Opening};
 pub use partials::{Partials, Sifted};
+pub use place::{Dropped, OpenPlace, Place, PlaceWitness, Places, StageProof};
 pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use readers::{Branch, ReaderWitness, Readers};
 pub use reservation::{MAX_CPU_MS, Machines, Reservation};

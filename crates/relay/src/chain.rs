@@ -8,10 +8,13 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Header, Limits, MAX_PRODUCERS, PublicKey, Registration, Reservation,
-    Serial, Tip, window,
+    BlockId, ChainName, Dropped, Header, Limits, MAX_PRODUCERS, PublicKey, Registration,
+    Reservation, Serial, Tip, window,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Tokens come this many times faster than the chain's interval, so that it can catch up after an
 /// outage that was longer than its burst.
@@ -19,9 +22,6 @@ const REFILL_SPEED: u32 = 2;
 /// An owner who retires more keys than this in a day can harm only its own chain, and only those of
 /// its saved blocks that were never included.
 const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;
-/// Enough for four invalid blocks, each with a full window of descendants. Only the chain's own
-/// producers can make more.
-const DROPPED_WINDOWS_KEPT: u64 = 4;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chain {
@@ -67,11 +67,9 @@ pub struct Chain {
     pub(crate) full_ms: u64,
     /// Blocks found invalid, until their number is final and they are stale anyway.
     pub(crate) invalid: BTreeSet<(u64, BlockId)>,
-    /// Its invalid and orphaned blocks with the highest numbers. Their rulings expire, and nothing
-    /// else would then tell them from a block that only lost to a sibling.
-    drops: BTreeSet<(u64, BlockId)>,
-    /// The highest number of one that `drops` had no room for.
-    last_forgotten_drop: u64,
+    /// Its dropped blocks by number, until that number's final ruling names them. Their own rulings
+    /// expire, and nothing else would then tell them from a block that only lost to a sibling.
+    pub(crate) drops: BTreeMap<u64, Shared<Dropped>>,
     pub(crate) suspects: BTreeSet<PublicKey>,
     pub(crate) lapses: Lapses,
 }
@@ -105,8 +103,7 @@ impl Chain {
             serials: Vec::new(),
             full_ms: 0,
             invalid: BTreeSet::new(),
-            drops: BTreeSet::new(),
-            last_forgotten_drop: 0,
+            drops: BTreeMap::new(),
             suspects: BTreeSet::new(),
             lapses: Lapses::default(),
         }
@@ -148,28 +145,17 @@ impl Chain {
         self.suspects.retain(|suspect| producers.contains(suspect));
     }
 
-    /// Whether the block was ever invalid or orphaned. `None` if the state no longer knows.
-    pub fn was_dropped(&self, header: &Header) -> Option<bool> {
-        let block = (header.number, header.id());
-        let is_named = self.drops.contains(&block) || self.is_barred(block);
-        (is_named || header.number > self.last_forgotten_drop).then_some(is_named)
+    /// The number of the ruling that dropped a block above the final tip, if one did.
+    pub fn drop_of(&self, header: &Header) -> Option<u64> {
+        self.drops.get(&header.number)?.get(&header.id()).copied()
     }
 
     pub(crate) fn is_barred(&self, block: (u64, BlockId)) -> bool {
         self.invalid.contains(&block) || self.lapses.barred.contains(&block)
     }
 
-    fn drops_kept(&self) -> usize {
-        (DROPPED_WINDOWS_KEPT * self.window()) as usize
-    }
-
-    pub(crate) fn note_drop(&mut self, number: u64, block: BlockId) {
-        self.drops.insert((number, block));
-        if self.drops.len() > self.drops_kept()
-            && let Some((lowest, _)) = self.drops.pop_first()
-        {
-            self.last_forgotten_drop = self.last_forgotten_drop.max(lowest);
-        }
+    pub(crate) fn note_drop(&mut self, (number, block): (u64, BlockId), ruling: u64) {
+        self.drops.entry(number).or_default().edit().insert(block, ruling);
     }
 
     pub(crate) fn suspect(&mut self, producer: PublicKey) {
@@ -203,10 +189,11 @@ impl Chain {
         self.interval_ms.div_ceil(REFILL_SPEED).into()
     }
 
-    /// Its next block is final.
-    pub(crate) fn finalize(&mut self, tip: Tip) {
+    /// Its next block is final. Gives the dropped blocks with that number.
+    pub(crate) fn finalize(&mut self, tip: Tip) -> Dropped {
         self.finalized = tip;
         self.forget_the_past();
+        self.drops.remove(&tip.number).as_deref().cloned().unwrap_or_default()
     }
 
     /// Drops what only a block at or below `finalized` could need.
@@ -253,7 +240,6 @@ impl Commit for Chain {
             full_ms,
             invalid,
             drops,
-            last_forgotten_drop,
             suspects,
             lapses,
         } = self;
@@ -266,7 +252,8 @@ impl Commit for Chain {
             &(registrar_sequence, limits, module_quota, suspended_after, chain_updates_paid_ms),
         );
         lapses.commit(out);
-        write(out, &(drops, last_forgotten_drop, reservation, mailbox));
+        drops.commit(out);
+        write(out, &(reservation, mailbox));
         write(
             out,
             &Vec::from_iter(
@@ -276,42 +263,4 @@ impl Commit for Chain {
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }
-}
-
-#[cfg(test)]
-#[test]
-fn no_dropped_block_is_ever_said_to_have_had_no_ruling() {
-    use crate::testing::{Net, chain};
-    use lattice_protocol::Verdict::Invalid;
-    let mut net = Net::new(12, 1);
-    let serials = [0; 3].map(|_| (net.idle(60_000), net.include(&chain(0))).1);
-    let [first, second, third] = serials.map(|serial| net.block(serial).header.body.clone());
-    let voters = net.everyone().filter(|one| !net.block(serials[1]).backers.contains(one));
-    net.step(&Vec::from_iter(voters.map(|voter| net.votes(voter, &[(serials[1], Invalid)]))));
-    let mut chain = net.state.chain(&chain(0)).unwrap().clone();
-    let loser = Header { bundle_bytes: third.bundle_bytes + 1, ..third.clone() };
-    let answers = |chain: &Chain| [&first, &second, &third, &loser].map(|it| chain.was_dropped(it));
-    assert_eq!(answers(&chain), [false, true, true, false].map(Some));
-
-    chain.finalize(loser.tip());
-    assert_eq!(answers(&chain), [false, true, true, false].map(Some));
-    (1..chain.drops_kept()).for_each(|nth| chain.note_drop(9, BlockId([nth as u8; 32])));
-    assert_eq!(answers(&chain), [None, None, Some(true), Some(false)]);
-    chain.note_drop(10, first.id());
-    chain.note_drop(1, BlockId([0; 32]));
-    assert_eq!((answers(&chain), chain.drops.len()), ([None; 4], chain.drops_kept()));
-}
-
-/// Without an answer, a validator can only say "try again" of the loser.
-#[cfg(test)]
-#[test]
-#[should_panic(expected = "the loser may have been dropped")] // Open bug 123.
-fn a_loser_is_told_from_any_number_of_dropped_siblings() {
-    use crate::testing::{Net, chain};
-    let net = Net::new(4, 1);
-    let (loser, mut chain) =
-        (net.header(&chain(0), 0), net.state.chain(&chain(0)).unwrap().clone());
-    (0..=chain.drops_kept())
-        .for_each(|nth| chain.note_drop(loser.number, BlockId([nth as u8; 32])));
-    assert_eq!(chain.was_dropped(&loser), Some(false), "the loser may have been dropped");
 }

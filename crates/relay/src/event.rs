@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Ruling, Serial, SignedHeader, Timeline, ValidatorIndex,
+    BlockId, ChainName, Digest, Dropped, Place, Ruling, Serial, SignedHeader, Timeline,
+    ValidatorIndex, merkle::Tree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -144,4 +145,21 @@ pub struct Ruled {
     pub ruling: Ruling,
     pub header: SignedHeader,
     pub timeline: Timeline,
+    /// If it is final, the dropped blocks with its number.
+    pub dropped: Dropped,
+}
+
+impl Ruled {
+    pub fn place(&self) -> Place {
+        Place {
+            pending: None,
+            timeline: Some(self.timeline.clone()),
+            dropped: self.dropped.clone(),
+        }
+    }
+
+    /// The tree under a relay header's `rulings`. Ruling `n` is leaf `2n`, and its place is the next.
+    pub fn tree(all: &[Self]) -> Tree {
+        Tree::new(all.iter().flat_map(|it| [it.ruling.leaf(), it.place().leaf()]).collect())
+    }
 }

@@ -14,12 +14,13 @@ impl Draft<'_> {
                 continue;
             }
             let chain = self.state.edit_chain(&header.chain);
-            chain.finalize(header.tip());
+            let dropped = chain.finalize(header.tip());
             chain.mailbox = header.mailbox();
             chain.serials.retain(|&other| other != serial);
 
             self.state.pending.remove(serial);
             self.rule(&block, RulingKind::Final);
+            self.ruled.last_mut().expect("it was just ruled on").dropped = dropped;
         }
     }
 
@@ -57,10 +58,10 @@ impl Draft<'_> {
         let serials = chain.serials.split_off(kept).into_iter();
         let all = Vec::from_iter(serials.filter_map(|serial| self.state.pending.remove(serial)));
         for dropped in &all {
-            let number = dropped.header.body.number;
-            self.state.edit_chain(&header.chain).note_drop(number, dropped.id);
             let itself = dropped.serial == block.serial;
             self.rule(dropped, if itself { kind } else { RulingKind::Orphaned });
+            let (named, ruling) = ((dropped.header.body.number, dropped.id), self.state.dropped);
+            self.state.edit_chain(&header.chain).note_drop(named, ruling);
         }
         all
     }
@@ -83,6 +84,7 @@ impl Draft<'_> {
             ruling: Ruling { block: block.id, serial: block.serial, kind, dropped },
             header: block.header.clone(),
             timeline: Timeline { ended_ms, ..block.timeline() },
+            dropped: Default::default(),
         });
     }
 }

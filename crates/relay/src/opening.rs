@@ -39,6 +39,7 @@ impl State {
         (chain.included, chain.finalized) = (old.tip, old.tip);
         (chain.sequence, chain.registrar_sequence) = (old.sequence, old.registrar_sequence);
         chain.invalid.extend(&old.invalid);
+        old.invalid.iter().for_each(|&block| chain.note_drop(block, 0));
         chain.suspects.extend(&old.suspects);
         for (_, rules) in &old.rules {
             chain.largest_bundle_bytes = chain.largest_bundle_bytes.max(rules.limits.bundle_bytes);

@@ -5,9 +5,10 @@ use lattice_protocol::{
     Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote, AvailabilityVotes,
     Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
     ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Head, Header, KeySigned,
-    Level, Limits, LooseApprovals, Params, Proof, Registration, RelayHeader, Reservation, Rules,
-    SavedCertificate, Seed, Serial, Signed, SignedHeader, SigningKey, StateWitness, Tickets, Tip,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as, merkle::Tree,
+    Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness, Places, Proof,
+    Registration, RelayHeader, Reservation, Rules, SavedCertificate, Seed, Serial, Signed,
+    SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip, ValidatorIndex,
+    ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -281,14 +282,13 @@ impl Net {
             state: applied.state.root(),
             rulings: applied.rulings_root(),
         };
-        let leaves = applied.ruled.iter().map(|ruled| ruled.ruling.leaf());
         Proof {
             version: lattice_protocol::format::PROOF.version,
             genesis: self.validator_set.hash(),
             header: applied.ruled[index].header.body.clone(),
             ruling: applied.ruled[index].ruling,
-            index: index as u32,
-            path: Tree::new(leaves.collect()).path(index),
+            index: 2 * index as u32,
+            path: crate::Ruled::tree(&applied.ruled).path(2 * index),
             finality_certificate: self.seal(header),
             links: Vec::new(),
         }
@@ -301,25 +301,70 @@ impl Net {
 
     /// The same, in answer to a URL's query, which may have a reader's nonce.
     pub fn chain_proof_for(&self, query: &str, info: &ChainInfo, height: u64) -> ChainProof {
+        self.chain_proof_beside(Vec::new(), query, info, height)
+    }
+
+    /// A genuine proof that the block is pending with this timeline, or else not included.
+    pub fn stage_proof_for(
+        &self,
+        query: &str,
+        header: &Header,
+        timeline: Option<Timeline>,
+    ) -> StageProof {
+        let pending = timeline.as_ref().map(|_| header.id());
+        let place = Place { pending, timeline, ..Place::default() };
+        let places = Places { count: 1, root: place.leaf() };
+        let mut info = self.state.chain(&header.chain).expect("a chain of this network").info();
+        info.finalized.number = header.number - 1;
+        let chain = self.chain_proof_beside(vec![places.leaf()], query, &info, 1);
+        let open = OpenPlace { chain, places, path: Vec::new(), closed: None };
+        StageProof { header: header.clone(), place, witness: PlaceWitness::State(Box::new(open)) }
+    }
+
+    fn chain_proof_beside(
+        &self,
+        path: Vec<Digest>,
+        query: &str,
+        info: &ChainInfo,
+        height: u64,
+    ) -> ChainProof {
         let nonce = query.split('&').find_map(|pair| pair.strip_prefix("nonce=")?.parse().ok());
         let witness = lattice_protocol::ReaderWitness::default();
         let readers = nonce.and_then(|nonce| witness.root(nonce)).unwrap_or(Digest::ZERO);
         let reader_witness = nonce.map(|_| witness);
         let chain = ChainInfo { backers: Vec::new(), spare_backers: Vec::new(), ..info.clone() };
         let zero = Digest::ZERO;
-        let state_witness =
-            StateWitness { chain: zero, index: 0, path: Vec::new(), readers, state: zero };
+        let state_witness = StateWitness { chain: zero, index: 0, path, readers, state: zero };
         let state = state_witness.root(&chain).expect("the only leaf");
-        let header = RelayHeader {
+        ChainProof {
+            chain,
+            state_witness,
+            reader_witness,
+            finality_certificate: self.seal_state(state, height),
+        }
+    }
+
+    /// The proof of a chain as the state has it.
+    pub fn true_chain_proof(&self, name: &ChainName) -> ChainProof {
+        ChainProof {
+            chain: self.state.chain(name).expect("a chain of this network").info(),
+            state_witness: self.state.witness(name).expect("a chain of this network"),
+            reader_witness: None,
+            finality_certificate: self.seal_state(self.state.root(), self.state.height()),
+        }
+    }
+
+    fn seal_state(&self, state: Digest, height: u64) -> FinalityCertificate {
+        let zero = Digest::ZERO;
+        self.seal(RelayHeader {
             height,
             view: height,
             parent: zero,
-            time_ms: 0,
+            time_ms: self.state.time_ms(),
             entries: zero,
             state,
             rulings: zero,
-        };
-        ChainProof { chain, state_witness, reader_witness, finality_certificate: self.seal(header) }
+        })
     }
 
     fn seal(&self, header: RelayHeader) -> FinalityCertificate {

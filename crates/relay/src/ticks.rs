@@ -145,6 +145,7 @@ impl Draft<'_> {
                 let step = Step { ms: to_ms, tick: state.tick(), height: state.height() };
                 state.ticks.steps.edit().push_back(step);
                 state.raise_floor(params);
+                state.move_horizon(params);
             }
             Attestation::Held { ref chain, block, .. } => state.note_held(params, chain, block),
         }

@@ -57,7 +57,7 @@ impl State {
     }
 
     pub fn witness(&self, name: &ChainName) -> Option<StateWitness> {
-        let index = self.chains.keys().position(|other| other == name)?;
+        let index = 2 * self.chains.keys().position(|other| other == name)?;
         Some(StateWitness {
             chain: self.chain(name)?.plain_digest(),
             index: index as u32,
@@ -67,8 +67,10 @@ impl State {
         })
     }
 
+    /// Each chain's leaf is followed by that of its places.
     fn chain_tree(&self) -> Tree {
-        Tree::new(self.chains.values().map(Shared::hash).collect())
+        let leaves = |chain: &Shared<Chain>| [chain.hash(), self.places(chain).0.leaf()];
+        Tree::new(self.chains.values().flat_map(leaves).collect())
     }
 }
 

@@ -33,7 +33,7 @@ fn final_record(net: &mut Net) -> BlockRecord {
     let serial = net.include(&chain(0));
     let applied = net.approve(serial);
     let (ruled, proof) = (applied.ruled[0].clone(), Some(net.proof(&applied, 0)));
-    BlockRecord { header: ruled.header, proof, timeline: Some(ruled.timeline) }
+    BlockRecord { place: ruled.place(), header: ruled.header, proof }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::Limit;
 use bytes::Bytes;
 use lattice_consensus::Mode;
-use lattice_protocol::{BlockId, Proof, SignedHeader, Timeline, ValidatorIndex};
+use lattice_protocol::{BlockId, Place, Proof, SignedHeader, ValidatorIndex};
 use lattice_relay::{Pending, Refusal};
 use std::sync::Arc;
 
@@ -118,7 +118,8 @@ pub enum Stage {
 pub struct Known {
     pub header: SignedHeader,
     pub stage: Stage,
-    pub timeline: Option<Timeline>,
+    /// With its timeline, once it is included.
+    pub place: Place,
     /// When this validator had its chunk on disk, by its own clock. The block may not be saved.
     pub saved_ms: Option<u64>,
     /// Proves that it is final, invalid or orphaned.
@@ -128,7 +129,7 @@ pub struct Known {
 
 impl Known {
     pub(crate) fn unruled(header: SignedHeader, stage: Stage) -> Self {
-        Self { header, stage, timeline: None, saved_ms: None, proof: None, pending: None }
+        Self { header, stage, place: Place::default(), saved_ms: None, proof: None, pending: None }
     }
 
     pub(crate) fn pending(pending: Arc<Pending>) -> Self {
@@ -138,7 +139,8 @@ impl Known {
             (false, false) => Stage::Included,
         };
         let known = Self::unruled(pending.header.clone(), stage);
-        Self { timeline: Some(pending.timeline()), pending: Some(pending), ..known }
+        let place = Place { timeline: Some(pending.timeline()), ..Place::default() };
+        Self { place, pending: Some(pending), ..known }
     }
 }
 

@@ -152,21 +152,6 @@ async fn a_current_tip_takes_a_few_requests_among_600() {
     assert!(asked.load(Relaxed) <= 8, "{asked:?}");
 }
 
-/// A validator that is not asked for a hint waits for a relay block, and these never get one.
-#[tokio::test(start_paused = true)]
-async fn a_stage_is_asked_for_from_a_height_that_is_proven_current() {
-    let client = NETWORK.bare_client(|request| {
-        let is_current = request.query.contains("min_height=9&");
-        let stage = if is_current { Stage::Approved } else { Stage::Included };
-        match request.path()[..] {
-            ["blocks", _] if !request.query.contains("hint=true") => pending().boxed(),
-            ["blocks", _] => after(ROUND_TRIP, Json(BlockStatus::new(header(1), stage))),
-            _ => after(ROUND_TRIP, answer(NETWORK.info.clone(), 9, &request)),
-        }
-    });
-    assert_eq!(client.block(header(1).id()).await.unwrap().stage, Stage::Approved);
-}
-
 #[tokio::test(start_paused = true)]
 async fn liars_neither_hide_a_chain_nor_add_one_nor_vote_twice() {
     let added = ChainInfo { name: chain(1), ..NETWORK.info.clone() };

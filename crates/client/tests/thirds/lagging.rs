@@ -1,6 +1,6 @@
 //! The liars and two validators that were just cut off are a third and one, and answer first.
 
-use crate::{LIARS, NETWORK, after, among_liars, network::ROUND_TRIP};
+use crate::{LIARS, NETWORK, after, network::ROUND_TRIP, stages::proof};
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -8,10 +8,13 @@ use axum::{
 use futures::FutureExt;
 use lattice_client::{
     Carrier, Client, Code,
-    wire::{BlockStatus, ChainInfo, Stage},
+    wire::{ChainInfo, Stage},
 };
 use lattice_relay::testing::chain;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 const CERTAIN: u16 = LIARS + 2;
 /// A relay block, after one leader's stalled turn.
@@ -24,16 +27,17 @@ fn new_info() -> ChainInfo {
 
 /// The honest who are up to date answer only if `are_heard`.
 fn client(are_heard: bool) -> Client {
-    let header = NETWORK.draft(NETWORK.info.included, 8).header.body;
-    let old = (NETWORK.info.clone(), BlockStatus::new(&header, Stage::Saved));
-    let new = (new_info(), BlockStatus::new(&header, Stage::Included));
+    let (old, new) = (NETWORK.info.clone(), new_info());
+    let mut lately = NETWORK.net.clone();
+    lately.idle(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let received = lately.stage_proof_for("", &NETWORK.draft(old.included, 8).header.body, None);
     let carrier: Carrier = Arc::new(move |sent| {
         let path: Vec<_> = sent.url().path().split('/').collect();
         let is_hint = sent
             .url()
             .query()
             .is_some_and(|query| query.contains("hint=true") && !query.contains("min_height=2"));
-        let say = |(info, status): &(ChainInfo, BlockStatus)| match path[3..] {
+        let say = |info: &ChainInfo| match path[3..] {
             ["chains"] => Json([info]).into_response(),
             ["chains", _] => Json(info).into_response(),
             ["chains", _, "proof"] if info.suspended => {
@@ -41,7 +45,10 @@ fn client(are_heard: bool) -> Client {
                     .into_response()
             }
             ["chains", _, "proof"] => Json(&crate::vouchers::PROOFS[0]).into_response(),
-            _ => Json(status).into_response(),
+            _ if info.suspended => {
+                Json(proof(sent.url().query().unwrap(), Stage::Included)).into_response()
+            }
+            _ => Json(&received).into_response(),
         };
         let answer = match path[1].parse().unwrap() {
             ..LIARS => after(ROUND_TRIP / 10, say(&old)),
@@ -64,7 +71,7 @@ async fn old_tips_terms_and_stages_are_given_only_to_a_poll() {
     assert!(client(false).certain_chains().await.is_err());
     assert!(client(false).block(id).await.is_err());
     assert_eq!(client(false).polling().certain_chain(&chain(0)).await, Ok(NETWORK.info.clone()));
-    assert_eq!(client(false).polling().block(id).await.unwrap().stage, Stage::Saved);
+    assert_eq!(client(false).polling().block(id).await.unwrap().stage, Stage::Received);
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,14 +84,11 @@ async fn the_new_ones_are_given_although_each_takes_a_quorums_time() {
 #[tokio::test(start_paused = true)]
 async fn liars_alone_do_not_hold_a_stage_back_when_few_others_answer() {
     let header = NETWORK.draft(NETWORK.info.included, 8).header.body;
-    let [old, new] = [Stage::Received, Stage::Included].map(|it| BlockStatus::new(&header, it));
-    let client = among_liars(
-        move |_, _| Json(&old).into_response(),
-        move |at, _| match at {
-            ..CERTAIN => Json(&new).into_response(),
-            _ => Code::Busy.because("later").into_response(),
-        },
-    );
-    let stage = client.block(header.id()).await.map(|status| status.stage);
-    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::Unavailable)));
+    let old = proof("", Stage::Received);
+    let client = NETWORK.bare_client(move |request| match request.to {
+        ..LIARS => after(ROUND_TRIP / 10, Json(&old)),
+        LIARS..CERTAIN => after(ROUND_TRIP, Json(proof(&request.query, Stage::Included))),
+        _ => after(ROUND_TRIP, Code::Busy.because("later")),
+    });
+    assert_eq!(client.block(header.id()).await.unwrap().stage, Stage::Included);
 }

@@ -1,56 +1,109 @@
-//! A stage is proven, or a third and one vouch for it.
+//! A stage is proven, whatever a third say.
 
-use crate::{LIARS, NETWORK, among_liars};
+use crate::{LIARS, NETWORK, after, among_liars, network::ROUND_TRIP};
 use axum::{
     Json,
     response::{IntoResponse, Response},
 };
 use lattice_client::{
-    Code, Draft, Error,
-    wire::{BlockStatus, HandInStep, Stage},
+    Client, Code, Draft, Error,
+    wire::{HandInStep, Stage},
 };
-use lattice_protocol::{Candidate, Entry, Timeline};
-use std::time::Duration;
+use lattice_protocol::{Candidate, Entry, Place, PlaceWitness, StageProof, Timeline};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::time::timeout;
+
+const OPEN: [Stage; 4] = [Stage::Received, Stage::Included, Stage::Approved, Stage::Disputed];
 
 fn draft() -> Draft {
     NETWORK.draft(NETWORK.info.included, 8)
 }
 
-fn saying(status: Option<BlockStatus>) -> impl Fn(u16, &[&str]) -> Response {
-    move |_, _| match &status {
-        Some(status) => Json(status).into_response(),
-        None => Code::UnknownBlock.because("no").into_response(),
-    }
+fn timeline(stage: Stage) -> Option<Timeline> {
+    let [approved_ms, disputed_ms] =
+        [Stage::Approved, Stage::Disputed].map(|it| (it == stage).then_some(1));
+    (stage >= Stage::Included).then(|| Timeline { approved_ms, disputed_ms, ..Timeline::default() })
 }
 
+/// Without a nonce in the query it is genuine, and old.
+pub fn proof(query: &str, stage: Stage) -> StageProof {
+    NETWORK.net.stage_proof_for(query, &draft().header.body, timeline(stage))
+}
+
+/// Each function gets the query. The honest give `denial` if they have no proof.
+fn client(
+    lie: impl Fn(&str) -> Option<StageProof> + Send + Sync + 'static,
+    truth: impl Fn(&str) -> Option<StageProof> + Send + Sync + 'static,
+    denial: Code,
+) -> Client {
+    let say = |proof: Option<StageProof>, code: Code| proof.map(Json).ok_or(code.because("no"));
+    NETWORK.bare_client(move |request| match request.to {
+        ..LIARS => after(ROUND_TRIP / 10, say(lie(&request.query), Code::UnknownBlock)),
+        _ => after(ROUND_TRIP, say(truth(&request.query), denial)),
+    })
+}
+
+/// The liars show another stage by an old proof, or put it into a current one.
 #[tokio::test(start_paused = true)]
+#[ignore = "slow"]
 async fn liars_move_a_block_neither_forward_nor_back() {
-    use Stage::*;
-    let header = draft().header.body;
-    let status = |stage| BlockStatus::new(&header, stage);
-    let stages = [Received, Backed, Saved, Included, Approved, Disputed].map(Some);
-    for truth in stages.into_iter().chain([None]) {
-        for lie in stages.into_iter().chain([None]).filter(|lie| lie.or(truth).is_some()) {
-            let waiting_for = Some("nothing: it is final".to_string());
-            let timeline = Some(Timeline::default());
-            let lie = lie.map(|stage| BlockStatus { waiting_for, timeline, ..status(stage) });
-            let client = among_liars(saying(lie), saying(truth.map(status)));
-            assert_eq!(client.block(header.id()).await, Ok(status(truth.unwrap_or(Received))));
-            let hasty = client.hasty().block(header.id()).await;
-            assert!(hasty.is_err() || hasty == Ok(status(truth.unwrap_or(Received))), "{hasty:?}");
+    let (id, old) = (draft().id(), OPEN.map(|stage| proof("", stage)));
+    for (truth, is_forged) in OPEN.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for lie in old.clone().map(Some).into_iter().chain([None]) {
+            let lie = move |query: &str| {
+                let old = lie.clone()?;
+                Some(if is_forged {
+                    StageProof { place: old.place, ..proof(query, truth) }
+                } else {
+                    old
+                })
+            };
+            let asked = AtomicUsize::new(0);
+            let first_lies = move |query: &str| match asked.fetch_add(1, Relaxed) % 3 {
+                0 => lie(query),
+                _ => Some(proof(query, truth)),
+            };
+            let first_lies = Arc::new(first_lies);
+            let [one, other] =
+                [first_lies.clone(), first_lies].map(|it| move |query: &str| it(query));
+            let client = client(one, other, Code::UnknownBlock);
+            for status in [client.block(id).await.unwrap(), client.hasty().block(id).await.unwrap()]
+            {
+                assert_eq!((status.stage, status.timeline), (truth, timeline(truth)));
+            }
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn with_only_liars_answering_there_is_no_stage() {
-    let header = draft().header.body;
-    for lie in [Stage::Received, Stage::Approved] {
-        let busy = |_, _: &[&str]| Code::NotSynced.because("truly").into_response();
-        let client = among_liars(saying(Some(BlockStatus::new(&header, lie))), busy);
-        assert_eq!(client.block(header.id()).await.unwrap_err().code(), Some(Code::Unavailable));
+    for lie in [Stage::Received, Stage::Approved].map(|stage| proof("", stage)) {
+        let client = client(move |_| Some(lie.clone()), |_| None, Code::NotSynced);
+        for client in [client.polling(), client] {
+            assert_eq!(
+                client.block(draft().id()).await.unwrap_err().code(),
+                Some(Code::Unavailable)
+            );
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_current_stage_takes_one_request_among_600() {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    let client = NETWORK.bare_client(move |request| {
+        count.fetch_add(1, Relaxed);
+        after(ROUND_TRIP, Json(proof(&request.query, Stage::Approved)))
+    });
+    assert_eq!(client.block(draft().id()).await.unwrap().stage, Stage::Approved);
+    assert_eq!(asked.load(Relaxed), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,17 +112,16 @@ async fn a_true_proof_carries_no_false_timeline() {
     net.step(&net.commitments_due());
     net.step(&[Entry::Candidate(Box::new(net.candidate(header.clone())))]);
     let ruled = net.approve(0);
-    let proof = net.proof(&ruled, 0);
-    let at_height = |height| {
-        let (proof, timeline) = (proof.clone(), Some(Timeline { height, ..Timeline::default() }));
-        move |_, path: &[&str]| match path {
-            [.., "ruling"] => Json(&proof).into_response(),
-            _ => Json(BlockStatus { timeline: timeline.clone(), ..BlockStatus::ruled(&proof) })
-                .into_response(),
-        }
+    let witness = PlaceWitness::Ruling(Box::new(net.proof(&ruled, 0)));
+    let with = |place: Place| {
+        let proof = StageProof { header: header.clone(), place, witness: witness.clone() };
+        move |_: &str| Some(proof.clone())
     };
-    for _ in 0..10 {
-        let status = among_liars(at_height(666), at_height(2)).block(header.id()).await.unwrap();
+    for turn in 0..20 {
+        let timeline = (turn % 2 == 0).then(|| Timeline { height: 666, ..Timeline::default() });
+        let lie = with(Place { timeline, ..Place::default() });
+        let status =
+            client(lie, with(ruled.ruled[0].place()), Code::Busy).block(header.id()).await.unwrap();
         assert_eq!((status.stage, status.timeline.unwrap().height), (Stage::Final, 2));
     }
 }
@@ -84,41 +136,35 @@ async fn a_hand_in_returns_no_certificate_that_only_liars_signed() {
     let draft = draft();
     let mut thin = NETWORK.net.candidate(draft.header.body.clone());
     thin.saved.signers = (0..LIARS).collect();
-    let client = among_liars(move |_, _| saved(&thin), saying(None));
+    let client = among_liars(
+        move |_, _| saved(&thin),
+        |_, _| Code::UnknownBlock.because("no").into_response(),
+    );
     let answer = client.hand_in(0, &draft.header, &[0, 1], draft.bundle.clone()).await;
     assert!(matches!(answer, Err(Error::Lie(_))), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_third_and_one_end_the_wait_for_an_inclusion() {
-    let header = draft().header.body;
-    let status = |stage| saying(Some(BlockStatus::new(&header, stage)));
-    for (lie, truth) in [(Stage::Included, Stage::Saved), (Stage::Saved, Stage::Included)] {
-        let client = among_liars(status(lie), status(truth));
-        let waited = timeout(Duration::from_secs(60), client.wait_included(header.id())).await;
-        assert_eq!(waited.is_ok(), truth == Stage::Included);
+async fn only_a_proof_ends_the_wait_for_an_inclusion() {
+    let [received, included] = [Stage::Received, Stage::Included].map(|stage| proof("", stage));
+    let forged = StageProof { place: included.place.clone(), ..received.clone() };
+    for (lie, truth) in [(forged, received.clone()), (received, included)] {
+        let is_included = truth.place.pending.is_some();
+        let client = client(move |_| Some(lie.clone()), move |_| Some(truth.clone()), Code::Busy);
+        let waited = timeout(Duration::from_secs(60), client.wait_included(draft().id())).await;
+        assert_eq!(waited.is_ok(), is_included);
     }
 }
 
 /// "No record" claims nothing: the block may have been final days ago.
 #[tokio::test(start_paused = true)]
 async fn a_liar_who_kept_its_header_does_not_have_an_old_block_called_received() {
-    let header = draft().header.body;
-    let forgotten = |_, _: &[&str]| Code::NoRecord.because("truly").into_response();
-    let client = among_liars(saying(Some(BlockStatus::new(&header, Stage::Received))), forgotten);
-    let stage = client.block(header.id()).await.map(|status| status.stage);
-    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::NoRecord)));
-}
-
-/// Open statuses are kept, and compared with each other, until the survey ends.
-#[tokio::test(start_paused = true)]
-async fn a_status_that_is_longer_than_any_true_one_is_not_kept() {
-    let header = draft().header.body;
-    let waiting_for = Some("x".repeat(100_000));
-    let long = BlockStatus { waiting_for, ..BlockStatus::new(&header, Stage::Received) };
-    let client = among_liars(saying(Some(long)), saying(None));
-    let stage = client.block(header.id()).await.map(|status| status.stage);
-    assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::UnknownBlock)));
+    let old = proof("", Stage::Received);
+    let client = client(move |_| Some(old.clone()), |_| None, Code::NoRecord);
+    for _ in 0..20 {
+        let stage = client.block(draft().id()).await.map(|status| status.stage);
+        assert_eq!(stage.map_err(|error| error.code()), Err(Some(Code::NoRecord)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,6 +29,8 @@ fn store(validators: &Validators, both: &[Draft; 2], claimants: u16) {
         ["blocks", id] if at < claimants && *id == header.id().to_string() => {
             Some(Json(BlockStatus::new(&header, Stage::Included)).into_response())
         }
+        // One alone has no proof of it.
+        ["blocks", _, "stage"] if (at, claimants) == (0, 1) => Some(Json(()).into_response()),
         _ => usual(at, path),
     });
 }

@@ -7,7 +7,7 @@ use axum::{
 };
 use lattice_client::{
     Code, Problem,
-    wire::{ChainInfo, NodeStatus, Voucher},
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage, Voucher},
 };
 use lattice_protocol::{
     ChainProof, Params, Registration, Seed, SignedHeader, SigningKey, Tickets, ValidatorKeys,
@@ -126,6 +126,20 @@ impl Validators {
                 (at, ["chains", name, "voucher"]) => {
                     as_voucher(server.answer(at, &["chains", name, "proof"], "")).await
                 }
+                (at, ["blocks", id, "stage"]) => {
+                    let scripted = server.script.lock()(at, &["blocks", id, "stage"]);
+                    match scripted {
+                        Some(answer) => answer,
+                        None => {
+                            server
+                                .proven_stage(
+                                    server.answer(at, &["blocks", id], ""),
+                                    uri.query().unwrap(),
+                                )
+                                .await
+                        }
+                    }
+                }
                 (at, path) => server.answer(at, path, uri.query().unwrap_or_default()),
             }
         };
@@ -144,6 +158,19 @@ impl Validators {
             producer: SigningKey::new(&PRODUCER),
             validator_set: self.set.clone(),
         }
+    }
+
+    /// Each validator proves the status that it would give.
+    async fn proven_stage(&self, answer: Response, query: &str) -> Response {
+        if !answer.status().is_success() {
+            return answer;
+        }
+        let json = axum::body::to_bytes(answer.into_body(), usize::MAX).await.unwrap();
+        let prove = |BlockStatus { header, stage, .. }| {
+            let timeline = (stage >= Stage::Included).then(Default::default);
+            self.net.get_or_init(|| self.net()).stage_proof_for(query, &header, timeline)
+        };
+        Json(serde_json::from_slice(&json).ok().map(prove)).into_response()
     }
 
     pub fn old_proof(&self, info: &ChainInfo) -> Response {

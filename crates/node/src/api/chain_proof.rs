@@ -48,11 +48,8 @@ pub async fn chain_proof(
     Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<ChainProof>, Problem> {
     if let Some(nonce) = nonce {
-        api.state()?;
-        let proven =
-            api.limits.waits.take(1)?.hold(timeout(QUORUM_TIME, api.holding(nonce))).await?;
-        let (height, witness) = proven.ok().flatten().ok_or_else(problems::not_synced)?;
-        return proof(&height, &name, Some(witness));
+        let (height, witness) = api.holding(nonce).await?;
+        return proof(&height, &name, Some(witness)).map(Json);
     }
     let hint = hint && api.state()?.chain(&name).is_some();
     let height = {
@@ -68,20 +65,20 @@ pub async fn chain_proof(
         api.newest_that(QUORUM_TIME, |newest| newest.header.height >= height).await
     };
     let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
-    proof(&newest, &name, None)
+    proof(&newest, &name, None).map(Json)
 }
 
-fn proof(
+pub(super) fn proof(
     height: &Finalized,
     name: &ChainName,
     reader_witness: Option<ReaderWitness>,
-) -> Result<Json<ChainProof>, Problem> {
-    Ok(Json(ChainProof {
+) -> Result<ChainProof, Problem> {
+    Ok(ChainProof {
         chain: registered(&height.state, name)?.info(),
         state_witness: height.state.witness(name).ok_or_else(problems::not_synced)?,
         reader_witness,
         finality_certificate: height.finality_certificate.clone(),
-    }))
+    })
 }
 
 /// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final.
@@ -142,7 +139,17 @@ pub async fn from_height(
 
 impl Api {
     /// A final relay block that holds `nonce`.
-    async fn holding(&self, nonce: Digest) -> Option<(Arc<Finalized>, ReaderWitness)> {
+    pub(super) async fn holding(
+        &self,
+        nonce: Digest,
+    ) -> Result<(Arc<Finalized>, ReaderWitness), Problem> {
+        self.state()?;
+        let proven =
+            self.limits.waits.take(1)?.hold(timeout(QUORUM_TIME, self.until_held(nonce))).await?;
+        proven.ok().flatten().ok_or_else(problems::not_synced)
+    }
+
+    async fn until_held(&self, nonce: Digest) -> Option<(Arc<Finalized>, ReaderWitness)> {
         let (validator, mut heights) = (self.validator.index(), pin!(self.heights()));
         let (root, among_readers) = self.validator.until_proven(nonce).await;
         loop {
@@ -157,7 +164,7 @@ impl Api {
         }
     }
 
-    async fn newest_that(
+    pub(super) async fn newest_that(
         &self,
         limit: Duration,
         test: impl Fn(&Finalized) -> bool,

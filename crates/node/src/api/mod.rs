@@ -16,6 +16,7 @@ mod predecessor;
 mod problems;
 mod reads;
 mod records;
+mod stage_proof;
 mod waiting;
 
 pub use problems::declined;
@@ -77,6 +78,7 @@ struct Api {
         records::held,
         chain_proof::chain_proof,
         chain_proof::voucher,
+        stage_proof::stage_proof,
         records::block_header,
         records::validators,
         records::disputes,
@@ -129,6 +131,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/orders", post(hand_in::order))
         .route("/v1/chains", get(records::chains))
         .route("/v1/blocks/{id}/header", get(records::block_header))
+        .route("/v1/blocks/{id}/stage", get(stage_proof::stage_proof))
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))

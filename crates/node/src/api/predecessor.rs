@@ -111,7 +111,7 @@ impl Predecessor {
         }
     }
 
-    fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
+    pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
         let chains = self.validator_set.opening()?.chains.iter();
         let carried = chains.filter_map(|chain| chain.proof.as_ref()).find(|proof| is_it(proof));
         carried.cloned().or_else(|| self.heirlooms.tip_proof(is_it))

@@ -95,6 +95,11 @@ impl State {
         })
     }
 
+    /// What that other form is made of.
+    pub(crate) fn closed_root(&self) -> Option<(Digest, Handover)> {
+        self.closed().map(|closed| (closed.successor.hash, closed.handover(self, self.open_root())))
+    }
+
     /// How many chains may move, once this epoch has closed.
     pub fn leaf_count(&self) -> Option<usize> {
         self.closed().map(|closed| closed.leaves.0.len())

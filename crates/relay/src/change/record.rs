@@ -24,6 +24,7 @@ impl Chain {
         next.upload.clone_from(&self.upload);
         next.invalid.clone_from(&self.invalid);
         next.lapses.barred.clone_from(&self.lapses.barred);
+        self.barred().for_each(|block| next.note_drop(block, 0));
         next.suspects.clone_from(&self.suspects);
         next
     }

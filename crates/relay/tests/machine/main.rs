@@ -12,6 +12,7 @@ mod lapses;
 mod links;
 mod mail;
 mod outgoing;
+mod places;
 mod pool;
 mod pool_order;
 mod tenants;

@@ -20,8 +20,7 @@ use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use lattice_consensus::Finalized;
 use lattice_net::Runtime;
 use lattice_protocol::{
-    BlockId, Digest, Proof, RulingKind, SignedHeader, Timeline, ValidatorSet, decode, encode,
-    merkle::Tree,
+    BlockId, Digest, Place, Proof, RulingKind, SignedHeader, ValidatorSet, decode, encode,
 };
 use lattice_store::{Key, Opening, SegmentStore};
 use std::sync::Arc;
@@ -29,16 +28,20 @@ use std::sync::Arc;
 /// The reads of one [`Archive::check`], for all chains together.
 const MOST_CHECKED: usize = 1024;
 
-/// What one validator tells another about a block. The header and the proof are checked; the
-/// timeline is only for people.
+/// What one validator tells another about a block. All of it is checked.
 #[derive(Clone, Debug, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct BlockRecord {
     pub header: SignedHeader,
     pub proof: Option<Proof>,
-    pub timeline: Option<Timeline>,
+    /// Empty without a proof.
+    pub place: Place,
 }
 
 impl BlockRecord {
+    pub fn unruled(header: SignedHeader) -> Self {
+        Self { header, proof: None, place: Place::default() }
+    }
+
     /// Whether this is a genuine answer to `query`.
     pub(crate) fn answers(&self, query: &Query, validator_set: &ValidatorSet) -> bool {
         self.answers_given(query, validator_set, false)
@@ -57,11 +60,12 @@ impl BlockRecord {
             Query::Dispute(serial) => {
                 self.proof.as_ref().and_then(evidence::dispute_of) == Some(*serial)
             }
-            _ => self.place() == query.place(),
+            _ => self.number() == query.place(),
         };
         let proven = |proof: &Proof| {
             (self.stage() >= Stage::Final || matches!(query, Query::Dispute(_)))
                 && proof.header == *header
+                && self.place.is_of(proof)
                 && proof.verify_ruling_given(validator_set, is_certified).is_ok()
         };
         asked_for
@@ -70,7 +74,7 @@ impl BlockRecord {
             && self.proof.as_ref().is_none_or(proven)
     }
 
-    fn place(&self) -> Option<(Series, u64)> {
+    fn number(&self) -> Option<(Series, u64)> {
         self.proof.as_ref().and_then(Series::place_of)
     }
 
@@ -91,8 +95,8 @@ impl BlockRecord {
 
     pub(crate) fn known(self, saved_ms: Option<u64>) -> Known {
         let stage = self.stage();
-        let Self { header, proof, timeline } = self;
-        Known { header, stage, timeline, saved_ms, proof, pending: None }
+        let Self { header, proof, place } = self;
+        Known { header, stage, place, saved_ms, proof, pending: None }
     }
 }
 
@@ -161,9 +165,9 @@ impl Archive {
         validator_set: &ValidatorSet,
         finalized: &Finalized,
     ) -> Result<(), Error> {
-        let tree = Tree::new(finalized.ruled.iter().map(|ruled| ruled.ruling.leaf()).collect());
+        let tree = lattice_relay::Ruled::tree(&finalized.ruled);
         let disputes = &evidence::serials(&finalized.state);
-        let writes = finalized.ruled.iter().zip(0..).map(|(ruled, index)| {
+        let writes = finalized.ruled.iter().zip((0..).step_by(2)).map(|(ruled, index)| {
             let proof = Proof {
                 version: lattice_protocol::format::PROOF.version,
                 genesis: validator_set.hash(),
@@ -174,8 +178,8 @@ impl Archive {
                 finality_certificate: finalized.finality_certificate.clone(),
                 links: Vec::new(),
             };
-            let (header, timeline) = (ruled.header.clone(), Some(ruled.timeline.clone()));
-            let record = BlockRecord { header, proof: Some(proof), timeline };
+            let (header, place) = (ruled.header.clone(), ruled.place());
+            let record = BlockRecord { header, proof: Some(proof), place };
             async move {
                 self.keep_evidence(&record, disputes).await?;
                 self.put(record).await
@@ -211,7 +215,7 @@ impl Archive {
                 put(key(&Query::Dropped(proof.ruling.dropped)), encode(&record)).await?;
             }
         }
-        if let Some((series, number)) = record.place() {
+        if let Some((series, number)) = record.number() {
             self.coverage.note_here(&series, number);
         }
         Ok(())
@@ -281,8 +285,7 @@ impl Archive {
     pub async fn get_or_header(&self, query: &Query, chunks: &Chunks) -> Option<BlockRecord> {
         match (self.get(query).await, query) {
             (None, Query::Block(block)) => {
-                let header = chunks.read(block).await?.header;
-                Some(BlockRecord { header, proof: None, timeline: None })
+                Some(BlockRecord::unruled(chunks.read(block).await?.header))
             }
             (None, Query::Final(chain, number)) => self.old_tip(chain, *number).await,
             (record, _) => record,

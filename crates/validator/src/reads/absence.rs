@@ -13,7 +13,7 @@ use crate::{
     },
     wire::Series,
 };
-use lattice_protocol::{BlockId, Header, Signers, Thresholds, ValidatorIndex};
+use lattice_protocol::{BlockId, Signers, Thresholds, ValidatorIndex};
 use lattice_relay::State;
 
 /// Tells one question from all others, also from those asked before a restart.
@@ -126,27 +126,6 @@ impl<'a> Search<'a> {
                 Recall::Nothing => Missing::Unavailable,
             },
             _ => undecided(failure),
-        }
-    }
-
-    /// Whether a header without a ruling may be called "not final". Anybody can bring the header of
-    /// an old final block, so at a final number that takes knowing the `winner`.
-    pub fn check_unruled(
-        &self,
-        header: &Header,
-        winner: Option<BlockId>,
-        state: &State,
-    ) -> Result<(), Missing> {
-        let Some(tip) = state.chain(&header.chain).map(|chain| chain.finalized) else {
-            return Ok(());
-        };
-        let winner = winner.or((tip.number == header.number).then_some(tip.id));
-        if !(1..=tip.number).contains(&header.number) || winner.is_some_and(|id| id != self.block) {
-            Ok(())
-        } else if self.coverage.is_over(&Series::Final(header.chain.clone()), header.number) {
-            Err(Missing::Expired)
-        } else {
-            Err(Missing::Unavailable)
         }
     }
 }

@@ -10,23 +10,22 @@ use crate::{
     wire::{Query, Series},
 };
 use bytes::Bytes;
-use lattice_protocol::{BlockId, ChainName, Proof, Serial};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, Serial};
 use std::net::IpAddr;
 
 impl Handle {
     /// The proof of the ruling behind the offences on this block. It never expires, so an error
     /// means only that it cannot be had now.
     pub async fn evidence(&self, serial: Serial) -> Result<Proof, Missing> {
-        let query = Query::Dispute(serial);
-        let record = match self.0.archive.get(&query).await {
-            Some(record) => record,
-            None => {
-                let answer =
-                    self.ask(|reply| Request::Reads(ReadsRequest::Lookup(query, reply))).await;
-                answer.unwrap_or(Err(Failure::Busy)).map_err(absence::undecided)?
-            }
-        };
-        record.proof.ok_or(Missing::Unavailable)
+        self.record(Query::Dispute(serial)).await?.proof.ok_or(Missing::Unavailable)
+    }
+
+    /// A ruling that is known to exist, from this disk or a peer's.
+    async fn record(&self, query: Query) -> Result<BlockRecord, Missing> {
+        match self.0.archive.get(&query).await {
+            Some(record) => Ok(record),
+            None => self.lookup(query).await.map_err(absence::undecided),
+        }
     }
 
     /// What this validator knows for sure, without asking peers.
@@ -38,25 +37,36 @@ impl Handle {
     /// With whether no ruling on the block can have been missed.
     async fn local(&self, block: BlockId) -> Result<Option<(Known, bool)>, Missing> {
         let state = self.synced_state()?;
-        let has_every_drop = self.0.archive.coverage.has_every_drop();
         let stored = self.0.chunks.read(&block).await;
         let saved_ms = stored.as_ref().map(|stored| stored.stored_ms);
         if let Some(record) = self.0.archive.get(&Query::Block(block)).await {
             return Ok(Some((record.known(saved_ms), true)));
         }
-        // That very read may have found the ruling damaged.
-        let has_every_drop = has_every_drop && self.0.archive.coverage.has_every_drop();
         if let Some(pending) = state.pending_block(&block).cloned() {
             return Ok(Some((Known { saved_ms, ..Known::pending(pending) }, true)));
         }
         let backed = self.ask(|reply| Request::BackerStage(block, reply)).await.flatten();
         let held = stored.map(|stored| (stored.header, Stage::Received));
         let Some((header, stage)) = backed.or(held) else { return Ok(None) };
-        let chain = state.chain(&header.body.chain);
-        let ahead = chain.is_some_and(|chain| header.body.number > chain.finalized.number);
-        let known = Known { saved_ms, ..Known::unruled(header, stage) };
-        let is_sure = ahead && has_every_drop && !self.may_have_forgotten(&known).await;
-        Ok(Some((known, is_sure)))
+        let is_sure = state.chain(&header.body.chain).is_some_and(|chain| {
+            header.body.number > chain.finalized.number && chain.drop_of(&header.body).is_none()
+        });
+        Ok(Some((Known { saved_ms, ..Known::unruled(header, stage) }, is_sure)))
+    }
+
+    /// The header on this disk. A client needs one to check a bundle, also where it gets no stage.
+    pub async fn header(&self, block: BlockId) -> Option<Header> {
+        let record = self.0.archive.get_or_header(&Query::Block(block), &self.0.chunks).await;
+        record.map(|record| record.header.body)
+    }
+
+    /// Its chain and number, if it is a final tip whose proof has had its life.
+    fn as_old_tip(&self, block: BlockId) -> Option<(ChainName, u64)> {
+        let state = self.state();
+        let chain = state.chains().find(|chain| chain.finalized.id == block)?;
+        let (name, number) = (&chain.name, chain.finalized.number);
+        let is_over = self.0.archive.coverage.is_over(&Series::Final(name.clone()), number);
+        (number > 0 && is_over).then(|| (name.clone(), number))
     }
 
     /// Like [`Self::block`], but asks peers for what this validator lacks.
@@ -65,37 +75,35 @@ impl Handle {
             return self.final_block(&chain, number).await;
         }
         let search = Search::begin(block, &self.0.archive.coverage);
-        let has_every_drop = self.0.archive.coverage.has_every_drop();
         let known = self.search(block, &search).await?;
         if known.stage >= Stage::Included {
             return Ok(known);
         }
-        // A snapshot may have skipped its ruling, and peers that give only a header prove nothing.
-        if !has_every_drop || !self.0.archive.coverage.has_every_drop() {
-            return Err(Missing::Unavailable);
+        // A header can outlast the ruling that dropped its block, and a snapshot can skip that.
+        let (known, dropped_by) = self.by_number(known).await?;
+        let Some(number) = dropped_by else { return Ok(known) };
+        if self.0.archive.coverage.is_over(&Series::Dropped, number) {
+            return Err(Missing::Expired);
         }
-        // A ruling that the search found damaged may have been restored since.
-        if let Some(record) = self.0.archive.get(&Query::Block(block)).await {
-            return Ok(record.known(known.saved_ms));
-        }
-        let known = self.by_number(known, &search).await?;
-        if self.may_have_forgotten(&known).await {
-            return self.ruling_or_absence(&known.header.body, &search).await;
-        }
-        Ok(known)
+        Ok(self.record(Query::Dropped(number)).await?.known(known.saved_ms))
     }
 
-    /// What the final block at its number says about a block that was found without a ruling.
-    async fn by_number(&self, known: Known, search: &Search<'_>) -> Result<Known, Missing> {
-        // The state first: every ruling up to it has been filed by then.
+    /// What its place says about a block that was found without a ruling, with the number of the ruling
+    /// that dropped it. Anybody can bring the header of an old final block, so a final place is needed.
+    async fn by_number(&self, known: Known) -> Result<(Known, Option<u64>), Missing> {
         let (state, header) = (self.state(), &known.header.body);
-        match self.0.archive.get(&Query::Final(header.chain.clone(), header.number)).await {
-            Some(record) if record.header.body == *header => Ok(record.known(known.saved_ms)),
-            winner => {
-                let winner = winner.map(|record| record.header.body.id());
-                search.check_unruled(header, winner, &state).map(|()| known)
-            }
+        let chain = state.chain(&header.chain);
+        if chain.is_none_or(|chain| !(1..=chain.finalized.number).contains(&header.number)) {
+            let dropped_by = chain.and_then(|chain| chain.drop_of(header));
+            return Ok((known, dropped_by));
         }
+        let winner = self.final_block(&header.chain, header.number).await?;
+        let dropped_by = winner.place.dropped.get(&header.id()).copied();
+        let is_winner = winner.header.body == *header;
+        Ok((
+            if is_winner { Known { saved_ms: known.saved_ms, ..winner } } else { known },
+            dropped_by,
+        ))
     }
 
     /// Its ruling, or else its header.
@@ -153,8 +161,8 @@ impl Handle {
         };
         // A chunk can outlive its block's proof. Mere doubt about the ruling refuses no bundle.
         if known.stage < Stage::Included {
-            match self.by_number(known.clone(), &search).await {
-                Ok(better) => known = better,
+            match self.by_number(known.clone()).await {
+                Ok((better, _)) => known = better,
                 Err(Missing::Expired) => return Err(Missing::Expired),
                 Err(_) => {}
             }

@@ -229,7 +229,7 @@ impl Lookup {
                 self.best = Some(*record);
             }
         } else if is_believed && !self.is_ruled() && self.best.as_ref().is_none_or(is_better) {
-            self.best = Some(BlockRecord { timeline: None, ..*record });
+            self.best = Some(BlockRecord::unruled(record.header));
         }
     }
 

@@ -2,12 +2,10 @@
 
 pub mod absence;
 mod blocks;
-mod forgotten;
 pub mod freshness;
 pub mod jobs;
 pub mod lookups;
 pub mod rebuilds;
-pub mod ruling_lookups;
 mod salvage;
 pub mod serving;
 
@@ -17,17 +15,15 @@ use crate::{
 };
 use absence::Nonce;
 use jobs::ReadsDone;
-use lattice_protocol::{BlockId, Header, ValidatorIndex};
+use lattice_protocol::{Header, ValidatorIndex};
 use lookups::Lookups;
 use rebuilds::Rebuilds;
-use ruling_lookups::RulingLookups;
 use serving::RecordServer;
 use std::net::IpAddr;
 
 /// What a client's read needs from peers.
 pub enum ReadsRequest {
     Lookup(Query, lookups::Reply),
-    LookupRuling(BlockId, lookups::Reply),
     Rebuild(Box<Header>, IpAddr, rebuilds::Reply),
 }
 
@@ -36,7 +32,6 @@ pub struct Reads {
     pub lookups: Lookups,
     pub rebuilds: Rebuilds,
     pub server: RecordServer,
-    ruling_lookups: RulingLookups,
     nonce: Nonce,
 }
 
@@ -47,7 +42,6 @@ impl Reads {
             lookups: Lookups::default(),
             rebuilds: Rebuilds::default(),
             server: RecordServer::default(),
-            ruling_lookups: RulingLookups::apart_from(nonce),
             nonce,
         }
     }
@@ -62,9 +56,6 @@ impl Reads {
             ReadsRequest::Lookup(query, reply) => {
                 let nonce = self.next_nonce();
                 self.lookups.start(ctx, nonce, query, lookups::Waiter::Client(reply));
-            }
-            ReadsRequest::LookupRuling(block, reply) => {
-                self.ruling_lookups.start(ctx, &mut self.lookups, block, reply)
             }
             ReadsRequest::Rebuild(header, by, reply) => {
                 let nonce = self.next_nonce();
@@ -93,9 +84,7 @@ impl Reads {
             Message::Lookup { nonce, query } => {
                 self.server.on_lookup(ctx, from, nonce, query);
             }
-            Message::Found(found) => {
-                self.lookups.on_found(ctx, from, self.ruling_lookups.sift(found));
-            }
+            Message::Found(found) => self.lookups.on_found(ctx, from, found),
             other => other.misrouted(),
         }
     }

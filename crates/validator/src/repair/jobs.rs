@@ -142,7 +142,7 @@ impl JobRunner {
         let Ok(chunk) = self.work(Urgency::Check, cut).await? else {
             return Ok(Outcome::Failed(Failure::BadEncoding));
         };
-        let Known { header, proof, timeline, .. } = known;
-        self.keep(BlockRecord { header, proof, timeline }, chunk, tick).await
+        let Known { header, proof, place, .. } = known;
+        self.keep(BlockRecord { header, proof, place }, chunk, tick).await
     }
 }

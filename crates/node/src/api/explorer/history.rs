@@ -32,7 +32,7 @@ pub struct History {
 
 impl History {
     pub fn record(&mut self, rulings: &[Ruled]) {
-        for Ruled { ruling, header, timeline } in rulings {
+        for Ruled { ruling, header, timeline, .. } in rulings {
             let stage = match ruling.kind {
                 RulingKind::Final => ExplorerStep::Final,
                 RulingKind::Invalid => ExplorerStep::Invalid,

@@ -89,15 +89,6 @@ impl Coverage {
         unchecked.collect()
     }
 
-    /// Whether every ruling on an invalid or orphaned block is here, unless it has had its life.
-    pub fn has_every_drop(&self) -> bool {
-        let is_damaged = self.is_damaged();
-        let Inner { marks, state, .. } = &*self.inner.lock();
-        let through = marks.spans.get(&Series::Dropped).map_or(0, |span| span.through);
-        let tip = state.as_ref().map_or(0, |state| state.dropped());
-        tip == 0 || through >= tip && !is_damaged
-    }
-
     /// The serials of the blocks whose disputes have disabled somebody.
     pub(super) fn disputes(&self) -> BTreeSet<Serial> {
         self.inner.lock().state.as_deref().map(evidence::serials).unwrap_or_default()
@@ -155,12 +146,7 @@ impl Coverage {
     }
 
     pub fn is_over(&self, series: &Series, number: u64) -> bool {
-        self.inner.lock().marks.spans.get(series).is_some_and(|span| number <= span.over)
-    }
-
-    /// How many of the rulings on invalid and orphaned blocks have had their life.
-    pub fn drops_over(&self) -> u64 {
-        self.inner.lock().marks.spans.get(&Series::Dropped).map_or(0, |span| span.over)
+        number <= self.inner.lock().marks.spans.get(series).map_or(0, |span| span.over)
     }
 
     /// Whether `proof` has had its life. A new disk can tell in no other way.
@@ -331,5 +317,5 @@ fn no_ruling_on_a_dropped_block_is_pruned_unnoticed() {
     coverage.follow(Arc::new(net.state.clone()));
     (1..=4).for_each(|number| coverage.note_here(&Series::Dropped, number));
     coverage.note_pruning(15);
-    assert_eq!(coverage.drops_over(), 3);
+    assert!(coverage.is_over(&Series::Dropped, 3) && !coverage.is_over(&Series::Dropped, 4));
 }

@@ -98,7 +98,11 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
                         (proof.ruling.block, proof.header) =
                             (header.body.id(), header.body.clone());
                         let proof = (step == Step::Final(index)).then_some(proof);
-                        let record = BlockRecord { header: header.clone(), proof, timeline: None };
+                        let record = BlockRecord {
+                            header: header.clone(),
+                            proof,
+                            place: Default::default(),
+                        };
                         rulings.put(record).await.unwrap();
                         chunks.hold(header, chunk.clone(), 0, 0).await.unwrap();
                     }

@@ -7,7 +7,7 @@ const NONCE: Nonce = 5;
 const VALIDATORS: ValidatorIndex = 31;
 
 fn unruled(header: SignedHeader) -> BlockRecord {
-    BlockRecord { header, proof: None, timeline: None }
+    BlockRecord::unruled(header)
 }
 
 /// Runs a client's lookup to its end. `peer` gives each validator's answer, or `None` for silence.
@@ -48,7 +48,7 @@ fn ruled(h: &mut Harness) -> BlockRecord {
     let entries: Vec<_> =
         h.net.everyone().take(h.ctx.thresholds().two_thirds()).map(votes).collect();
     let applied = h.net.step(&entries);
-    BlockRecord { proof: Some(h.net.proof(&applied, 0)), ..unruled(header) }
+    BlockRecord { proof: Some(h.net.proof(&applied, 0)), place: applied.ruled[0].place(), header }
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
                 let record = headers
                     .get(&block)
                     .cloned()
-                    .map(|header| Box::new(BlockRecord { header, proof: None, timeline: None }));
+                    .map(|header| Box::new(BlockRecord::unruled(header)));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }
             (VICTIM, 0 | 1, Message::Want { block, .. }) => {

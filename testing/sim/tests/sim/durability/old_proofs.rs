@@ -64,8 +64,8 @@ fn a_liar_cannot_fill_a_new_disk_with_proofs_that_are_over() {
         let first = world.finalize_one(0).await;
         world.finalize_one(0).await;
         world.run_for(1000).await;
-        let proof = world.handle(0).unwrap().block(first.id()).await.unwrap().proof;
-        let record = BlockRecord { header: first.header.clone(), proof, timeline: None };
+        let known = world.handle(0).unwrap().block(first.id()).await.unwrap();
+        let record = BlockRecord { header: known.header, proof: known.proof, place: known.place };
         outlive_the_proofs(world).await;
         wipe(world, 3);
         world.expect("repair is done", 120_000, |world| is_done(world, 3)).await;
@@ -161,7 +161,7 @@ fn a_holder_that_skipped_the_ruling_on_an_invalid_block_does_not_call_it_receive
         let header = truth.header.clone();
         let send = forge(world, move |from, _, message| match (from, message) {
             (6, Message::Lookup { nonce, .. }) => {
-                let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
+                let record = BlockRecord::unruled(header.clone());
                 let record = Some(Box::new(record));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }
@@ -249,7 +249,7 @@ fn a_liars_header_does_not_revive_an_invalid_block_whose_ruling_is_over() {
         let header = truth.header.clone();
         let send = forge(world, move |_, to, message| match (to, message) {
             (0, Message::Lookup { nonce, query: Query::Block(_), .. }) => {
-                let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
+                let record = BlockRecord::unruled(header.clone());
                 let record = Some(Box::new(record));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }

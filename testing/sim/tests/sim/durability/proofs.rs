@@ -154,7 +154,7 @@ fn a_liar_who_kept_the_header_of_an_old_final_block_cannot_have_it_called_not_fi
         let header = first.header.clone();
         let send = forge(world, move |_, to, message| match (to, message) {
             (0, Message::Lookup { nonce, query: Query::Block(_), .. }) => {
-                let record = BlockRecord { header: header.clone(), proof: None, timeline: None };
+                let record = BlockRecord::unruled(header.clone());
                 let record = Some(Box::new(record));
                 Forgery::Reply(Message::Found(Found { nonce, record, released: false }))
             }

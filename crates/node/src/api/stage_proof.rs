@@ -1,0 +1,81 @@
+//! A block's stage with its proof, so that one validator's answer is enough.
+
+use super::{Api, chain_proof, problems, reads::QUORUM_TIME};
+use axum::{Json, extract::State};
+use lattice_http::{
+    Problem,
+    server::{Path, Query, Wait},
+    wire::Stage,
+};
+use lattice_protocol::{BlockId, Digest, Header, Place, PlaceWitness, Proof, StageProof};
+use lattice_validator::Known;
+use serde::Deserialize;
+use std::{sync::Arc, time::Duration};
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Fresh {
+    /// Random bytes. A proof that can go stale is then of a relay block that holds them.
+    nonce: Option<Digest>,
+}
+
+/// How far a block has come, proven against a final relay header. `wait_ms` waits for its inclusion.
+#[utoipa::path(get, path = "/v1/blocks/{id}/stage", params(("id" = BlockId, Path), Fresh, Wait),
+    responses((status = 200, description = "Its number's place", body = StageProof)))]
+pub async fn stage_proof(
+    State(api): State<Arc<Api>>,
+    Path(id): Path<BlockId>,
+    Query(Fresh { nonce }): Query<Fresh>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<StageProof>, Problem> {
+    api.limits.waits.take(1)?.hold(api.prove(id, nonce, wait.time())).await?.map(Json)
+}
+
+fn by_ruling(header: Header, place: Place, proof: Proof) -> StageProof {
+    StageProof { header, place, witness: PlaceWitness::Ruling(Box::new(proof)) }
+}
+
+impl Api {
+    async fn prove(
+        &self,
+        id: BlockId,
+        nonce: Option<Digest>,
+        wait: Duration,
+    ) -> Result<StageProof, Problem> {
+        if let Some(proof) = self.predecessor.tip_proof(|proof| proof.ruling.block == id) {
+            return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
+        }
+        let known = self.known(id, Stage::Included, wait).await?;
+        let header = known.header.body.clone();
+        let ruled = |Known { place, proof, .. }| {
+            let proof =
+                self.validator.validator_set().linked(proof.ok_or_else(problems::not_synced)?);
+            Ok(by_ruling(header.clone(), place, proof))
+        };
+        if known.proof.is_some() {
+            return ruled(known);
+        }
+        let (height, reader) = match nonce {
+            Some(nonce) => self.holding(nonce).await.map(|(height, it)| (height, Some(it)))?,
+            None => {
+                let least = self.state()?.height();
+                let newest = self.newest_that(QUORUM_TIME, |it| it.header.height >= least).await;
+                (newest.ok_or_else(problems::not_synced)?, None)
+            }
+        };
+        let chain = chain_proof::proof(&height, &header.chain, reader)?;
+        let (place, witness) = match height.state.open_place(chain, header.number) {
+            Some((place, open)) => (place, PlaceWitness::State(Box::new(open))),
+            None => {
+                let winner = self.validator.final_block(&header.chain, header.number).await;
+                ruled(winner.map_err(problems::missing)?).map(|it| (it.place, it.witness))?
+            }
+        };
+        // It has been dropped meanwhile.
+        if place.dropped.contains_key(&id) {
+            return ruled(self.known(id, Stage::Final, Duration::ZERO).await?);
+        }
+        Ok(StageProof { header, place, witness })
+    }
+}
