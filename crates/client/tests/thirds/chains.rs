@@ -14,7 +14,7 @@ use futures::{
 };
 use lattice_client::{
     Client, Code,
-    wire::{BlockStatus, ChainInfo, RulesInfo, Stage},
+    wire::{ChainInfo, RulesInfo},
 };
 use lattice_protocol::{BlockId, ChainProof, Digest, Header, Proof, ReaderWitness, Tip};
 use lattice_relay::testing::chain;
