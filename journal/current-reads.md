@@ -24,7 +24,7 @@ A newer root replaces an older one at the leaders. If readers could keep replaci
 **What it costs.** A plain read at a validator of a small network took a round trip, and now takes a relay block. Two stalled leaders in a row make it a 503, where polling did not depend on leaders.
 A read with `hint=true`, an end, a proof and a bundle wait for none of this.
 
-**What was not built.** Stages before an end are still the word of a third and one. A proof would need a tree over all pending blocks in every state root.
+**What was not built then,** and [was later](proven-stages.md). Stages before an end are still the word of a third and one. A proof would need a tree over all pending blocks in every state root.
 Among more than 100 the library proves one height current, and asks for hints from that height on, so that the waves do not each wait for a relay block.
 The accumulator of rulings, which would close the rest of [bug 123](bug-123-a-losers-stage.md), was not built either.
 

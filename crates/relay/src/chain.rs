@@ -124,7 +124,7 @@ impl Chain {
     /// Every set of rules that is kept, with the first number that is not final and must name it.
     pub fn schedule(&self) -> impl Iterator<Item = (u64, &Arc<Registered>)> {
         let later = self.upgrades.iter().map(|(from, rules)| (*from, rules));
-        [(self.finalized.number + 1, &self.rules)].into_iter().chain(later)
+        [(self.finalized.number.saturating_add(1), &self.rules)].into_iter().chain(later)
     }
 
     /// A chain whose first module is still being uploaded has none.

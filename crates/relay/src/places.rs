@@ -4,7 +4,9 @@ use crate::{
     Chain, Pending, State,
     shared::{Commit, Shared, write},
 };
-use lattice_protocol::{ChainProof, Digest, Dropped, OpenPlace, Place, Places, merkle::Tree};
+use lattice_protocol::{
+    ChainProof, Digest, Dropped, OpenPlace, Place, Places, merkle::Tree, window,
+};
 
 impl Commit for Dropped {
     fn commit(&self, out: &mut Vec<u8>) {
@@ -19,16 +21,18 @@ impl Commit for Dropped {
 impl State {
     /// The pending block that comes so many after the one which follows the final tip.
     fn nth_pending(&self, chain: &Chain, index: u64) -> Option<&Pending> {
-        Some(&self.pending[chain.serials.get(usize::try_from(index).ok()?)?])
+        Some(self.pending.get(chain.serials.get(usize::try_from(index).ok()?)?)?)
     }
 
-    /// With their tree, unless there are none.
+    /// With their tree, unless there are none. It is also asked of snapshots that may be forged.
     pub(crate) fn places(&self, chain: &Chain) -> (Places, Option<Tree>) {
-        let (first, dropped) = (chain.finalized.number + 1, chain.drops.keys().next_back());
-        let count = dropped.map_or(0, |last| last + 1 - first).max(chain.serials.len() as u64);
+        let tip = chain.finalized.number;
+        let count = chain.drops.keys().next_back().map_or(0, |last| last.saturating_sub(tip));
+        let count = count.max(chain.serials.len() as u64).min(window(1));
         let leaf = |index| {
             let block = self.nth_pending(chain, index);
-            let dropped = chain.drops.get(&(first + index)).map_or(Digest::ZERO, Shared::hash);
+            let dropped =
+                chain.drops.get(&tip.saturating_add(1 + index)).map_or(Digest::ZERO, Shared::hash);
             Place::leaf_of(block.map(|it| it.id), block.map(Pending::timeline).as_ref(), dropped)
         };
         let tree = (count > 0).then(|| Tree::new((0..count).map(leaf).collect()));

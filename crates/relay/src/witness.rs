@@ -12,7 +12,7 @@ use std::sync::Arc;
 impl Chain {
     /// What a proof shows of it. That names no backers, since they change while the chain does not.
     pub fn info(&self) -> ChainInfo {
-        let next = self.rules_at(self.included.number + 1);
+        let next = self.rules_at(self.included.number.saturating_add(1));
         let rules = |(from_number, registered): (u64, &Arc<Registered>)| RulesInfo {
             from_number,
             hash: registered.hash,

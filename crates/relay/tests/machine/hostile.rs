@@ -222,5 +222,8 @@ fn the_root_covers_every_byte_of_a_snapshot() {
         altered[place] ^= 1;
         let root = decode::<State>(&altered).ok().map(|state| state.root());
         assert_ne!(root, Some(net.state.root()), "byte {place}");
+        // Bug 640. The root is taken before anything else of a peer's snapshot can be believed.
+        altered[place..(place + 8).min(bytes.len())].fill(u8::MAX);
+        _ = decode::<State>(&altered).map(|state| state.root());
     }
 }

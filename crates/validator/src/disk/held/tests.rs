@@ -91,7 +91,7 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
                     chunks.hold(headers[0].clone(), chunk.clone(), 0, 0).await.unwrap();
                 }
                 Step::Final(index) | Step::NeverRuled(index) => {
-                    for number in 0..2 * PAGE as u64 {
+                    for number in 1..2 * PAGE as u64 {
                         let (mut header, mut proof) =
                             (headers[index].clone(), net.proof(&applied, 0));
                         (header.body.number, header.body.bundle_bytes) = (number, bundle_bytes);

@@ -67,10 +67,10 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
     .unwrap();
 }
 
-/// No holder learns which rulings are over, so none can rule out that the block had one.
+/// No holder learns which rulings are over, and the state alone rules out that the block had one.
 #[test]
 #[ignore = "slow"]
-fn a_saved_block_is_served_although_its_stage_is_not_known() {
+fn a_saved_block_is_served_and_has_its_stage_before_any_archive_is_back() {
     simulate(&setup(83, 7, PERIOD), async |world| {
         forget_a_ruling(world, &invalid(world)).await;
         world.machine(6).kill();
@@ -91,7 +91,7 @@ fn a_saved_block_is_served_although_its_stage_is_not_known() {
         assert!(world.holds(5, &truth) && !world.holds(6, &truth));
         for validator in [5, 6] {
             assert_eq!(fetch(world, validator, &truth).await, None, "at {validator}");
-            assert_eq!(stage(world, validator, &truth).await, Err(Missing::Unavailable));
+            assert_eq!(stage(world, validator, &truth).await, Ok(Stage::Received));
         }
     })
     .unwrap();
@@ -117,7 +117,7 @@ fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
         spread(world, &truth, 0, 6);
         world.run_for(1000).await;
         assert!(world.holds(6, &truth) && !is_done(world, 6));
-        assert_eq!(stage(world, 5, &truth).await, Err(Missing::NoRecord));
+        assert_eq!(stage(world, 5, &truth).await, Err(Missing::Expired));
     })
     .unwrap();
 }

@@ -227,7 +227,7 @@ fn a_chunk_that_outlasts_a_skipped_ruling_makes_nobody_call_its_block_received()
             for validator in [6, 5] {
                 let handle = world.handle(validator).unwrap();
                 let found = proofs::amid_forgeries(world, |_| {}, handle.find(truth.id())).await;
-                assert_eq!(found.map(|known| known.stage), Err(Missing::NoRecord));
+                assert_eq!(found.map(|known| known.stage), Err(Missing::Expired));
             }
             world.machine(6).kill();
         }
