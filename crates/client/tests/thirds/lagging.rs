@@ -29,7 +29,8 @@ fn new_info() -> ChainInfo {
 fn client(are_heard: bool) -> Client {
     let (old, new) = (NETWORK.info.clone(), new_info());
     let mut lately = NETWORK.net.clone();
-    lately.idle(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    lately.state = lately.state.apply(&lately.validator_set, now_ms, &[]).unwrap().state;
     let received = lately.stage_proof_for("", &NETWORK.draft(old.included, 8).header.body, None);
     let carrier: Carrier = Arc::new(move |sent| {
         let path: Vec<_> = sent.url().path().split('/').collect();
