@@ -6,6 +6,7 @@ import { readFile } from "node:fs/promises";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { readGenesis, verify } from "./src/index.mjs";
+import { readGenesisOnThreads } from "./threads.mjs";
 
 const USAGE = `Check a finality proof offline and print its block's id
 
@@ -51,7 +52,8 @@ function command() {
   const [block, checkedHash] = [hash("--block", values.block), hash("--checked-hash", values["checked-hash"])];
   return async () => {
     const [trusted, file] = [await read(genesis), await read(proof)];
-    return verify(readGenesis(trusted, { checkedHash }), file, { block }).id;
+    const epoch = checkedHash ? readGenesis(trusted, { checkedHash }) : await readGenesisOnThreads(trusted);
+    return verify(epoch, file, { block }).id;
   };
 }
 

@@ -87,6 +87,8 @@ impl Gateway {
     ) -> Result<PathBuf, Error> {
         std::mem::forget(self.writing.lock().await);
         let (headers, dead) = self.change(|ledger| ledger.stop());
+        let crossing_over = headers.clone();
+        self.on_disk(move |disk| disk.archive_all_but(&crossing_over)).await?;
         let mut queue = Vec::new();
         for header in headers {
             let id = header.id();

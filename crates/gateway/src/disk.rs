@@ -197,7 +197,7 @@ impl Disk {
     pub fn bury(&self, family: &[BlockStatus]) -> Result<(), DiskError> {
         for status in family.iter().rev() {
             if !status.stage.is_dead() {
-                self.copy_to_archive(&status.header)?;
+                self.copy_to_archive(&self.path("queue", &status.header))?;
             }
             self.write(&self.path("dead", &status.header), &json(status))?;
             self.remove(&self.path("queue", &status.header))?;
@@ -213,18 +213,27 @@ impl Disk {
             *number = header.number;
         }
         drop(number);
-        self.copy_to_archive(header)?;
+        self.copy_to_archive(&self.path("queue", header))?;
         self.forget(header)?;
         self.remove(&self.path("queue", header))
     }
 
-    fn copy_to_archive(&self, header: &Header) -> Result<(), DiskError> {
+    /// Before the whole queue is removed. A final block's file may still wait there for the archive.
+    pub fn archive_all_but(&self, kept: &[Header]) -> Result<(), DiskError> {
+        let mut paths = self.list("queue")?;
+        for path in kept.iter().map(|header| self.path("queue", header)) {
+            paths.retain(|other| *other != path);
+        }
+        paths.iter().try_for_each(|path| self.copy_to_archive(path))
+    }
+
+    fn copy_to_archive(&self, path: &Path) -> Result<(), DiskError> {
         let Some(archive) = &self.archive else { return Ok(()) };
-        match self.load(header) {
+        match self.read(path) {
             // The archive then gets it from the validators.
             Err(DiskError::Damaged(_)) => Ok(()),
             Err(DiskError::Io(_, error)) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            draft => archive.put_block(header, &draft?.bundle),
+            draft => draft.and_then(|it| archive.put_block(&it.header.body, &it.bundle)),
         }
     }
 

@@ -4,7 +4,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { digest, parseJson } from "./codec.mjs";
 import { CARRIED_EPOCH, difference, isValidatorSet, MAX_VALIDATORS, successorHash } from "./epochs.mjs";
 import * as formats from "./formats.mjs";
-import { refusing } from "./refusal.mjs";
+import { Refusal, refusing } from "./refusal.mjs";
 import { blsKey, holdTheirKeys, Keyring, repeatsAKey } from "./signatures.mjs";
 
 /** @import {Source} from "./codec.mjs" */
@@ -52,19 +52,10 @@ function readCurrent(source) {
 }
 
 /**
- * Reads a genesis, and checks that each validator holds its key. Keep the result for all proofs.
- *
- * `checkedHash` is the hash of a genesis that has passed that check before. The file must then have
- * that hash, and the check is left out.
- * @param {string | Uint8Array} file
- * @param {{checkedHash?: string}} [options]
- * @returns {Epoch}
- * @throws {import("./refusal.mjs").Refusal}
+ * No proof may be verified against it before its keys have passed `checkKeys`.
+ * @type {(file: string | Uint8Array) => Omit<Epoch, "keys"> & {keys: Genesis["validators"]}}
  */
-// `checkedHash` saves most of the time among hundreds of validators. It is off because only the caller
-// knows what it has checked. Turn it on in a page or a script that is built for one network. See
-// `journal/a-second-verifier.md`.
-export function readGenesis(file, { checkedHash } = {}) {
+export function readUnchecked(file) {
   return refusing("genesis", () => {
     const { plain, ...json } = parseJson(file);
     const { version } = plain;
@@ -78,11 +69,6 @@ export function readGenesis(file, { checkedHash } = {}) {
     ensure(!repeatsAKey(keys), "a voting key is repeated");
     blsKey(beacon_key);
     const keyring = new Keyring();
-    if (checkedHash === undefined) {
-      ensure(holdTheirKeys(keys, keyring), "a validator has not proven that it holds its voting key");
-    } else {
-      ensure(own.hash === checkedHash, `its hash is ${own.hash}`);
-    }
     return {
       number: 1,
       links: [],
@@ -94,4 +80,31 @@ export function readGenesis(file, { checkedHash } = {}) {
       closings: new Map(),
     };
   });
+}
+
+/** @type {(members: Genesis["validators"], keyring: Keyring) => void} */
+export function checkKeys(members, keyring) {
+  refusing("genesis", () =>
+    ensure(holdTheirKeys(members, keyring), "a validator has not proven that it holds its voting key"),
+  );
+}
+
+/**
+ * Reads a genesis, and checks that each validator holds its key. Keep the result for all proofs.
+ *
+ * `checkedHash` is the hash of a genesis that has passed that check before. The file must then have
+ * that hash, and the check is left out.
+ * @param {string | Uint8Array} file
+ * @param {{checkedHash?: string}} [options]
+ * @returns {Epoch}
+ * @throws {import("./refusal.mjs").Refusal}
+ */
+// `checkedHash` saves most of the time among hundreds of validators. It is off because only the caller
+// knows what it has checked. Turn it on in a page or a script that is built for one network. See
+// `journal/a-second-verifier.md`.
+export function readGenesis(file, { checkedHash } = {}) {
+  const epoch = readUnchecked(file);
+  if (checkedHash === undefined) checkKeys(epoch.keys, epoch.keyring);
+  else if (checkedHash !== epoch.hash) throw new Refusal("genesis", `its hash is ${epoch.hash}`);
+  return epoch;
 }

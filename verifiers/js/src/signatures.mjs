@@ -36,6 +36,19 @@ export class Keyring {
     }
     return point;
   }
+
+  /**
+   * Its keys, for another thread's keyring to adopt.
+   * @returns {[string, ReturnType<G2["toAffine"]>][]}
+   */
+  parsed() {
+    return [...this.#points].map(([name, point]) => [name, point.toAffine()]);
+  }
+
+  /** @param {ReturnType<Keyring["parsed"]>} parsed */
+  adopt(parsed) {
+    for (const [name, point] of parsed) this.#points.set(name, bls.G2.Point.fromAffine(point));
+  }
 }
 
 /** @type {(hex: string) => G2} */

@@ -4,6 +4,8 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { blake3 } from "@noble/hashes/blake3.js";
+import { verify } from "../src/index.mjs";
+import { readGenesisOnThreads } from "../threads.mjs";
 import { play } from "./vectors.mjs";
 
 const path = (name) => fileURLToPath(new URL(name, new URL("../../../golden/proofs/", import.meta.url)));
@@ -26,6 +28,16 @@ test("it agrees with every vector", async () => {
   const { played, wrong } = await play(read);
   assert.deepEqual(wrong, []);
   assert.ok(played > 400);
+});
+
+test("threads that share a genesis miss no validator's proof of possession", async () => {
+  const sound = read("third.genesis.json");
+  assert.equal(verify(await readGenesisOnThreads(sound, 1), read("third.proof.json")).epoch, 3);
+  for (const cheat of [0, 1, 2, 3]) {
+    const file = JSON.parse(sound);
+    file.validators[cheat].possession = file.validators[cheat ^ 1].possession;
+    await assert.rejects(readGenesisOnThreads(JSON.stringify(file), 1), /has not proven/);
+  }
 });
 
 test("the command exits as `lattice verify` does", () => {

@@ -164,7 +164,8 @@ impl Gateway {
     }
 
     async fn kept_by_number(&self, name: &ChainName, number: u64) -> Found<Kept> {
-        if *name != self.chain {
+        let is_ahead = |it: &crate::Ledger| it.terms.is_ok() && number > it.final_number();
+        if *name != self.chain || is_ahead(&self.ledger.borrow()) {
             return Ok(None);
         }
         self.read_archive(move |archive, network| archive.by_number(network, number)).await
