@@ -25,9 +25,16 @@ pub struct FinalBlock {
     pub proof: Option<Proof>,
     /// In hex, if it was asked for.
     #[serde(default, skip_serializing_if = "Bytes::is_empty")]
-    #[serde(serialize_with = "hex::serialize", deserialize_with = "from_hex")]
+    #[serde(serialize_with = "to_hex", deserialize_with = "from_hex")]
     #[schema(value_type = String)]
     pub bundle: Bytes,
+}
+
+/// `hex::serialize` goes letter by letter, which is slow for megabytes.
+fn to_hex<S: serde::Serializer>(bytes: &Bytes, to: S) -> Result<S::Ok, S::Error> {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("each byte has two digits");
+    to.serialize_str(str::from_utf8(&digits).expect("hex is text"))
 }
 
 fn from_hex<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {

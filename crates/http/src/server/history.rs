@@ -6,7 +6,7 @@
 use super::{
     Caller, Hint, Path, Permit, Query, Site,
     rate::Meter,
-    routes::{Since, send_json},
+    routes::{Since, send_json, to_json},
 };
 use crate::{
     Code, Problem,
@@ -17,7 +17,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lattice_protocol::{ChainName, Proof};
 use serde::Deserialize;
 use std::{future::ready, num::NonZeroU64, time::Duration};
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 use utoipa::IntoParams;
 
 /// A page takes no further block once it has this much JSON.
@@ -61,7 +61,7 @@ pub(super) async fn history(
     let read = |wait| site.reads.final_block(name, first, wait);
     let start = match site.denying((Duration::ZERO, hint), read).await {
         Err(problem) if problem.code == Code::NotFinal => {
-            return send_json(&site.limits, &HistoryPage::default());
+            return send_json(&site.limits, to_json(&HistoryPage::default()));
         }
         proof => site.with_header((name, first), since, proof).await?,
     };
@@ -73,8 +73,10 @@ pub(super) async fn history(
     let blocks = stream::iter([Ok(start)]).chain(later.buffered(PROOFS_AT_ONCE).and_then(paid));
     let (seats, room) = (site.limits.waits.take(PROOFS_AT_ONCE)?, site.limits.downloads.take(0)?);
     let page = seats.hold(room.hold(fill(site, blocks.boxed(), bundles, &room))).await???;
+    // Hand-ins share this thread, and must not wait for megabytes of hex.
+    let json = spawn_blocking(move || to_json(&page)).await;
     drop(room);
-    send_json(&site.limits, &page)
+    send_json(&site.limits, json.map_err(|error| Code::Internal.because(error))?)
 }
 
 /// Fails only if the first block does.
@@ -89,8 +91,8 @@ async fn fill(
         if bytes >= PAGE_BYTES {
             return ready(Ok(false));
         }
-        let size = serde_json::to_vec(block).map_or(0, |json| json.len())
-            + usize::from(bundles) * 2 * block.header.bundle_bytes as usize;
+        let size =
+            to_json(block).len() + usize::from(bundles) * 2 * block.header.bundle_bytes as usize;
         bytes += size;
         ready(room.grow(size).map(|()| true))
     });

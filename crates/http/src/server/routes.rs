@@ -336,12 +336,15 @@ async fn rules(
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
     let rules = site.current(hint, || site.reads.rules(&name, number, hash)).await?;
-    send_json(&site.limits, &rules)
+    send_json(&site.limits, to_json(&rules))
+}
+
+pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it is plain data")
 }
 
 /// For an answer that may be large.
-pub(super) fn send_json(limits: &Limits, value: &impl Serialize) -> Result<Response, Problem> {
-    let json = serde_json::to_vec(value).map_err(|error| Code::Internal.because(error))?;
+pub(super) fn send_json(limits: &Limits, json: Vec<u8>) -> Result<Response, Problem> {
     Ok(([(header::CONTENT_TYPE, "application/json")], send(limits, json.into())?).into_response())
 }
 
