@@ -12,6 +12,18 @@ Validators keep a bundle for a day and a proof for two. A follower that came lat
 
 Bundles come as hex inside the JSON, which doubles their bytes. A follower of large blocks can fetch them by id instead. A header states its bundle's length, so no bundle is rebuilt that would not fit the page.
 
+One run on a busy machine: four validators on loopback, the tests' build, and a client in Python whose parsing counts. Every id and bundle was compared with what was posted.
+The archive's gateway was killed five times while it took the 400 blocks. Within a row, later columns may find signatures already verified.
+
+| seconds | 400 proofs | with bundles of 1 kB | the same, one by one | ten bundles of 5 MiB | the same, one by one |
+|---|---|---|---|---|---|
+| validator | 0.03 | 0.66 | 1.10 | 1.21 | 0.28 |
+| gateway | 0.22 | 0.48 | 2.14 | 1.40 | 0.42 |
+| archive | 0.14 | 0.07 | 0.42 | 1.01 | 0.16 |
+
+So pages lose for large bundles. They took 1.6 to 2.1 s, on a busier machine, while the hex was written letter by letter on the server's async thread.
+The median wait for finality was 0.304 s with and without an archive for 1 kB. For 5 MiB it was 0.35 s against 0.38, and in the earlier run 0.55 against 0.50.
+
 ## The archive's storage
 
 These were argued, and only the last was built.
