@@ -71,6 +71,11 @@ impl Thresholds {
         (usize::from(validator) + self.rotation(block)) % self.size
     }
 
+    /// The validator that holds this chunk of `block`.
+    pub fn holder_of(self, block: &BlockId, chunk: usize) -> ValidatorIndex {
+        ((chunk + self.size - self.rotation(block)) % self.size) as ValidatorIndex
+    }
+
     fn rotation(self, block: &BlockId) -> usize {
         (Digest(block.0).number() % self.size as u64) as usize
     }

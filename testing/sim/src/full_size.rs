@@ -1,7 +1,6 @@
 //! What a message would weigh if its bundle were not scaled down.
 
 use crate::{FastMap, Packet};
-use bytes::Bytes;
 use lattice_erasure::Code;
 use lattice_net::Lane;
 use lattice_protocol::{BlockId, Thresholds};
@@ -24,28 +23,23 @@ impl FullSize {
         if self.scale == 1 || *lane != Lane::Bulk {
             return bytes.len();
         }
-        self.of_bulk(bytes)
-    }
-
-    fn of_bulk(&mut self, bytes: &Bytes) -> usize {
-        let (block, chunk) = match Message::parse(bytes) {
+        let (block, chunks) = match Message::parse(bytes) {
             Ok(Message::ChunkDelivery(delivery)) => {
                 let (header, block) = (&delivery.header.body, delivery.header.body.id());
                 let full = self.code.chunk_len(header.bundle_bytes as usize * self.scale);
                 self.chunk_bytes.insert(block, full);
-                (block, delivery.chunk)
+                (block, vec![delivery.chunk])
             }
-            Ok(Message::Chunk { block, chunk }) => (block, chunk),
-            Ok(Message::Chunks(all)) => {
-                let frame = bytes.len() - all.iter().map(Vec::len).sum::<usize>();
-                return frame + all.into_iter().map(|one| self.of_bulk(&one.into())).sum::<usize>();
-            }
-            Ok(Message::Rebuilt { record, chunk }) => (record.header.body.id(), chunk),
+            Ok(Message::Chunk { block, chunk }) => (block, vec![chunk]),
+            Ok(Message::Parcel { block, chunks }) => (block, chunks),
+            Ok(Message::Stock { header, chunks }) => (header.id(), chunks),
+            Ok(Message::Rebuilt { record, chunk }) => (record.header.body.id(), vec![chunk]),
             Ok(Message::Proofs(_) | Message::Pages(_)) => return bytes.len(),
             // Counting all of it means that a new kind of message cannot look cheaper than it is.
             _ => return bytes.len() * self.scale,
         };
-        let full = self.chunk_bytes.get(&block).copied().unwrap_or(chunk.data.len() * self.scale);
-        bytes.len() - chunk.data.len() + full
+        let small: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
+        let full = self.chunk_bytes.get(&block).map_or(small * self.scale, |it| it * chunks.len());
+        bytes.len() - small + full
     }
 }

@@ -5,7 +5,6 @@ pub mod checking;
 pub mod collecting;
 pub mod collection;
 pub mod draw;
-mod party;
 pub mod priority;
 mod room;
 
@@ -103,6 +102,7 @@ impl Approver {
                 }
             }
             Message::Whole { block, bundle } => self.checker.on_whole(ctx, from, block, bundle),
+            Message::Parcel { block, chunks } => self.checker.on_parcel(ctx, from, block, chunks),
             other => other.misrouted(),
         }
     }

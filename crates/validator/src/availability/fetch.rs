@@ -3,6 +3,8 @@
 //! A holder that lies, lacks or is late is replaced, and nothing gathered is ever thrown away. Chunks are
 //! asked for only in [`Fetch::ask`], so that the caller can share a link among its fetches.
 
+mod depots;
+
 use crate::{
     Source,
     context::Context,
@@ -10,6 +12,7 @@ use crate::{
     wire::{Message, Purpose},
 };
 use bytes::Bytes;
+use depots::Depots;
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_net::To;
 use lattice_policy::hedge::Hedge;
@@ -30,6 +33,7 @@ pub struct Fetch {
     source: Option<ValidatorIndex>,
     /// When each was asked for the whole bundle, if it has not answered.
     asked_whole: BTreeMap<ValidatorIndex, u64>,
+    depots: Depots,
     hedge: Hedge,
     proven: Vec<ProvenChunk>,
     given: Signers,
@@ -64,6 +68,7 @@ impl Fetch {
             sources,
             source: None,
             asked_whole: BTreeMap::new(),
+            depots: Depots::default(),
             hedge: Hedge::new(ctx.thresholds().data_chunks()),
             proven: Vec::new(),
             given: Signers::default(),
@@ -179,21 +184,39 @@ impl Fetch {
             self.hedge.on_failure(from);
             return None;
         };
-        self.given.insert(from);
-        self.proven.push(proven);
-        self.hedge.on_answer(from);
+        self.keep(from, proven);
         // Another fetch of the same block may have asked for it.
-        if let Some(&asked_at) = self.asked.get(&from).filter(|_| from != ctx.me) {
+        if let Some(&asked_at) = self.asked.get(&from) {
+            self.note_delay(ctx, from, asked_at, 1);
+        }
+        self.take_if_enough(ctx)
+    }
+
+    fn keep(&mut self, holder: ValidatorIndex, chunk: ProvenChunk) {
+        if self.given.insert(holder) {
+            self.proven.push(chunk);
+            self.hedge.on_answer(holder);
+        }
+    }
+
+    fn take_if_enough(&mut self, ctx: &Context) -> Option<Vec<ProvenChunk>> {
+        let needed = ctx.thresholds().data_chunks();
+        (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
+    }
+
+    /// Learns from an answer that brought so many chunks.
+    fn note_delay(&self, ctx: &mut Context, from: ValidatorIndex, asked_at: u64, chunks: usize) {
+        if from != ctx.me {
             let (policy, now) = (ctx.policy.clone(), ctx.now);
-            ctx.link.window.on_chunk(&policy, asked_at, self.chunk_bytes, now);
+            for _ in 0..chunks {
+                ctx.link.window.on_chunk(&policy, asked_at, self.chunk_bytes, now);
+            }
             let net_ms = ctx.link.window.net_delay_ms(&policy, now - asked_at, self.chunk_bytes);
             ctx.link.chunk_latency.add(net_ms);
             if now > asked_at + policy.answer_ms {
                 self.blame(ctx, from);
             }
         }
-        let needed = ctx.thresholds().data_chunks();
-        (self.proven.len() >= needed).then(|| std::mem::take(&mut self.proven))
     }
 
     pub fn on_lack(&mut self, ctx: &mut Context, from: ValidatorIndex, whole: bool) {
@@ -237,7 +260,7 @@ impl Fetch {
         if !late.is_empty() {
             ctx.meters.done("hedged");
         }
-        late.into_iter().for_each(|holder| self.blame(ctx, holder));
+        self.culprits(ctx, late).into_iter().for_each(|holder| self.blame(ctx, holder));
         self.unasked = None;
         if self.hedge.awaited() == 0 && now >= self.asked_at + timeout_ms.max(ctx.policy.resend_ms)
         {
@@ -251,70 +274,55 @@ impl Fetch {
         self.source = self.sources.pop();
         if let Some(source) = self.source {
             self.asked_whole.insert(source, ctx.now);
-            self.asked_at = ctx.now;
-            ctx.meters.chunks_asked.inc();
             let want = Message::Want { block: self.block, purpose: self.purpose, whole: true };
-            ctx.send(To::Some(vec![source]), &want);
+            self.request(ctx, vec![source], want);
         }
     }
 
     /// Asks as many more holders as are needed, until `room` bytes are used. Gives the bytes used.
     pub fn ask(&mut self, ctx: &mut Context, room: usize) -> usize {
-        Self::ask_together(ctx, &mut [self], room)
-    }
-
-    /// The same for fetches that keep in step. All rank the holders alike, so each holder gets one request.
-    pub fn ask_together(ctx: &mut Context, fetches: &mut [&mut Self], room: usize) -> usize {
-        let wanting = fetches.iter().filter(|fetch| fetch.hedge.wanted(&ctx.policy) > 0);
-        let most = room.div_ceil(wanting.map(|fetch| fetch.chunk_bytes).sum::<usize>().max(1));
-        let (mut wants, mut asked_bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        let is_alone = fetches.len() == 1;
-        for fetch in fetches {
-            let (block, purpose, chosen) = (fetch.block, fetch.purpose, fetch.choose(ctx, most));
-            asked_bytes += chosen.len() * fetch.chunk_bytes;
-            if !is_alone {
-                chosen
-                    .into_iter()
-                    .for_each(|holder| wants.entry((holder, purpose)).or_default().push(block));
-            } else if !chosen.is_empty() {
-                ctx.send(To::Some(chosen), &Message::Want { block, purpose, whole: false });
-            }
-        }
-        for ((holder, purpose), blocks) in wants {
-            ctx.send(To::One(holder), &Message::Wants { blocks, purpose });
-        }
-        asked_bytes
-    }
-
-    /// Takes the next holders that are needed, and counts on them from now.
-    fn choose(&mut self, ctx: &mut Context, most: usize) -> Vec<ValidatorIndex> {
         let lacked = if self.source.is_some() { 0 } else { self.hedge.wanted(&ctx.policy) };
+        let most = room.div_ceil(self.chunk_bytes);
         let wanted = lacked.min(most);
         // A rebuild that is kept to a small part says nothing about the whole window.
         if wanted < lacked && (self.is_for_a_check() || !ctx.link.is_needed_by_checks) {
             ctx.link.window.on_full();
         }
+        let in_parcels = if wanted == 0 { 0 } else { self.ask_depots(ctx, most) };
+        (in_parcels + self.ask_holders(ctx, wanted.saturating_sub(in_parcels))) * self.chunk_bytes
+    }
+
+    /// Asks the next holders, counts on them from now, and gives how many they are.
+    fn ask_holders(&mut self, ctx: &mut Context, wanted: usize) -> usize {
         if wanted == 0 {
-            return Vec::new();
+            return 0;
         }
         let mut unasked = self.unasked.take().unwrap_or_else(|| self.rank(ctx));
         let mut chosen = unasked.split_off(unasked.len().saturating_sub(wanted));
         self.unasked = Some(unasked);
         chosen.retain(|&holder| !self.given.contains(holder));
-        if chosen.is_empty() {
-            return Vec::new();
-        }
         chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
         self.asked.extend(chosen.iter().map(|&holder| (holder, ctx.now)));
-        self.asked_at = ctx.now;
-        ctx.meters.chunks_asked.inc_by(chosen.len() as u64);
-        chosen
+        let (count, block, purpose) = (chosen.len(), self.block, self.purpose);
+        self.request(ctx, chosen, Message::Want { block, purpose, whole: false });
+        count
+    }
+
+    fn request(&mut self, ctx: &mut Context, peers: Vec<ValidatorIndex>, request: Message) {
+        if !peers.is_empty() {
+            self.asked_at = ctx.now;
+            ctx.meters.chunks_asked.inc_by(peers.len() as u64);
+            ctx.send(To::Some(peers), &request);
+        }
     }
 
     /// The holders who are still to be asked, best last.
     fn rank(&self, ctx: &Context) -> Vec<ValidatorIndex> {
-        let is_fresh =
-            |&holder: &_| !self.given.contains(holder) && !self.asked.contains_key(&holder);
+        let is_fresh = |&holder: &_| {
+            !self.given.contains(holder)
+                && !self.asked.contains_key(&holder)
+                && !self.depots.stand_in_for.contains(holder)
+        };
         ctx.peers.holders().into_iter().rev().filter(is_fresh).collect()
     }
 }

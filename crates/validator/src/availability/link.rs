@@ -12,6 +12,7 @@ pub struct Link {
     pub bundle_latency: Latency,
     /// Checks are fetching, here or for a block that is late, so rebuilds must leave them the links.
     pub is_needed_by_checks: bool,
+    pub shuns_depots_until: u64,
 }
 
 impl Link {
@@ -22,6 +23,11 @@ impl Link {
             chunk_latency: Latency::new(thresholds.data_chunks().max(policy.sample_peers)),
             bundle_latency: Latency::new(policy.sample_peers),
             is_needed_by_checks: false,
+            shuns_depots_until: 0,
         }
+    }
+
+    pub fn trusts_depots(&self, now: u64) -> bool {
+        now >= self.shuns_depots_until
     }
 }

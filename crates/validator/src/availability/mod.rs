@@ -5,14 +5,11 @@ pub mod fetch;
 pub mod holding;
 pub mod jobs;
 pub mod link;
+pub mod parcels;
 pub mod serving;
 pub mod whole;
 
-use crate::{
-    backing::Backer,
-    context::Context,
-    wire::{MOST_TOGETHER, Message},
-};
+use crate::{backing::Backer, context::Context, wire::Message};
 use holding::Holder;
 use jobs::AvailabilityDone;
 use lattice_protocol::{BlockId, ValidatorIndex};
@@ -39,18 +36,30 @@ impl Availability {
                 self.forget_if_pruned(ctx, block);
                 self.server.on_want(ctx, from, block, purpose, whole);
             }
-            Message::Wants { mut blocks, purpose } => {
-                blocks.truncate(MOST_TOGETHER);
-                blocks.iter().for_each(|&block| self.forget_if_pruned(ctx, block));
-                self.server.on_wants(ctx, from, &blocks, purpose);
+            Message::WantParcel { block, purpose } => {
+                self.server.on_want_parcel(ctx, from, block, purpose)
+            }
+            Message::Stock { header, chunks } => {
+                // Its own chunk shows that the block's chain has paid for it.
+                let block = header.id();
+                if self.holds(ctx, block) && !self.server.has_parcel(&block) {
+                    match parcels::accept(ctx, from, &header, chunks) {
+                        Some(parcel) => self.server.stock(block, &parcel),
+                        None => ctx.meters.dropped("bad_parcel"),
+                    }
+                }
             }
             other => other.misrouted(),
         }
     }
 
+    fn holds(&self, ctx: &Context, block: BlockId) -> bool {
+        ctx.disk.chunks.contains(&block) || self.holder.is_writing(block)
+    }
+
     /// In an idle network, nothing else would push out a chunk that has been pruned.
     fn forget_if_pruned(&mut self, ctx: &Context, block: BlockId) {
-        if !ctx.disk.chunks.contains(&block) && !self.holder.is_writing(block) {
+        if !self.holds(ctx, block) {
             self.server.uncache(&block);
         }
     }

@@ -46,7 +46,12 @@ impl Whole {
         self.fits(bundle_bytes, NEAR_FACTOR)
     }
 
-    fn is_near(&self, now: u64) -> bool {
+    /// Whether it comes from one peer in few round trips, however cold the connection.
+    pub fn is_tiny(&self, bundle_bytes: usize) -> bool {
+        self.fits(bundle_bytes, 0)
+    }
+
+    pub fn is_near(&self, now: u64) -> bool {
         (self.wary_until..self.near_until).contains(&now)
     }
 

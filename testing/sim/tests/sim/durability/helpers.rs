@@ -51,7 +51,6 @@ async fn repair(world: &mut World, load_ms: u64, greedy: Vec<ValidatorIndex>) ->
                 return vec![(Default::default(), packet(to, from, Message::Wishes(blocks)))];
             }
             (_, VICTIM, Some(Message::Chunk { .. })) => seen.parts += 1,
-            (_, VICTIM, Some(Message::Chunks(all))) => seen.parts += all.len() as u64,
             (from, VICTIM, Some(Message::Rebuilt { .. })) => {
                 seen.rebuilt += 1;
                 *seen.helpers.entry(from).or_default() += 1;

@@ -1,0 +1,106 @@
+//! A fetch's dealings with depots. Each stands in for the holders of its parcel's chunks, so the window
+//! and the spare requests count it as so many holders.
+
+use super::Fetch;
+use crate::{
+    availability::parcels::{self, Parcel},
+    context::Context,
+    wire::Message,
+};
+use lattice_erasure::{Chunk, ProvenChunk};
+use lattice_protocol::{Signers, ValidatorIndex};
+use std::collections::BTreeMap;
+
+/// Each block has other depots, so a network with many silent validators would cost every check a
+/// time-out. Holders are asked in one order, which soon leaves those out.
+const SHUN_MS: u64 = 30_000;
+
+#[derive(Default)]
+pub struct Depots {
+    unasked: Vec<Parcel>,
+    /// Those that have not answered, and when each was asked.
+    asked: BTreeMap<ValidatorIndex, (Parcel, u64)>,
+    /// The holders whose chunks are expected from a depot.
+    pub stand_in_for: Signers,
+}
+
+impl Fetch {
+    /// Asks the block's depots before any holder, if it has some and they have been of use lately.
+    pub fn with_depots(mut self, ctx: &Context) -> Self {
+        if ctx.link.trusts_depots(ctx.now) {
+            let is_well = |parcel: &Parcel| ctx.peers.score(parcel.depot) == (false, false);
+            let all = parcels::of(ctx, &self.header);
+            self.depots.unasked = all.into_iter().rev().filter(is_well).collect();
+        }
+        self
+    }
+
+    fn holders_of(&self, ctx: &Context, parcel: &Parcel) -> Vec<ValidatorIndex> {
+        parcel.chunks.clone().map(|chunk| ctx.thresholds().holder_of(&self.block, chunk)).collect()
+    }
+
+    /// Asks for parcels until they have `wanted` chunks, and gives how many they have.
+    pub(super) fn ask_depots(&mut self, ctx: &mut Context, wanted: usize) -> usize {
+        let (mut chosen, mut count) = (Vec::new(), 0);
+        while let Some(parcel) = self.depots.unasked.pop_if(|_| count < wanted) {
+            for holder in self.holders_of(ctx, &parcel) {
+                if !self.given.contains(holder) {
+                    self.hedge.on_asked(holder, ctx.now);
+                    self.depots.stand_in_for.insert(holder);
+                }
+            }
+            count += parcel.chunks.len();
+            chosen.push(parcel.depot);
+            self.depots.asked.insert(parcel.depot, (parcel, ctx.now));
+        }
+        self.request(ctx, chosen, Message::WantParcel { block: self.block, purpose: self.purpose });
+        count
+    }
+
+    /// Gives the chunks once there are enough. A depot that lacks its parcel sends an empty one.
+    pub fn on_parcel(
+        &mut self,
+        ctx: &mut Context,
+        from: ValidatorIndex,
+        chunks: Vec<Chunk>,
+    ) -> Option<Vec<ProvenChunk>> {
+        let ((parcel, asked_at), lacks) = (self.depots.asked.remove(&from)?, chunks.is_empty());
+        let holders = self.holders_of(ctx, &parcel);
+        let Some(proven) = parcel.prove(ctx, &self.header, chunks) else {
+            if !lacks {
+                ctx.meters.dropped("wrong_chunk");
+                ctx.peers.suspect(from);
+            }
+            for holder in holders {
+                if self.depots.stand_in_for.contains(holder) {
+                    self.depots.stand_in_for.remove(holder);
+                    self.hedge.on_failure(holder);
+                }
+            }
+            return None;
+        };
+        self.note_delay(ctx, from, asked_at, proven.len());
+        holders.into_iter().zip(proven).for_each(|(holder, chunk)| self.keep(holder, chunk));
+        self.take_if_enough(ctx)
+    }
+
+    /// Gives who is to blame for the chunks of these holders being late.
+    pub(super) fn culprits(
+        &mut self,
+        ctx: &mut Context,
+        late: Vec<ValidatorIndex>,
+    ) -> Vec<ValidatorIndex> {
+        let culprit = |holder| {
+            if !self.depots.stand_in_for.contains(holder) {
+                return Some(holder);
+            }
+            self.depots.stand_in_for.remove(holder);
+            self.depots.unasked.clear();
+            ctx.link.shuns_depots_until = ctx.now + SHUN_MS;
+            let chunk = ctx.thresholds().chunk_of(&self.block, holder);
+            let mut asked = self.depots.asked.values();
+            asked.find(|(parcel, _)| parcel.chunks.contains(&chunk)).map(|(it, _)| it.depot)
+        };
+        late.into_iter().filter_map(culprit).collect()
+    }
+}
