@@ -36,7 +36,12 @@ fn ports(count: usize) -> (Vec<TcpListener>, Vec<SocketAddr>) {
 
 fn config(index: usize, addresses: &[SocketAddr]) -> mesh::Config {
     let members = addresses.iter().enumerate().map(|(i, at)| (key(i).public(), at.to_string()));
-    mesh::Config { namespace: b"test".to_vec(), identity: key(index), members: members.collect() }
+    mesh::Config {
+        namespace: b"test".to_vec(),
+        identity: key(index),
+        members: members.collect(),
+        padding_bytes: 0,
+    }
 }
 
 async fn until(mut holds: impl FnMut() -> bool) {

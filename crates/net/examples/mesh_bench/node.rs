@@ -52,8 +52,12 @@ pub fn run(join: Join, me: usize, nodes: usize, port: u16, dir: &Path) -> anyhow
     let key = |index: usize| SigningKey::new(&Seed(Digest::of("bench", &(index as u64)).0));
     let address = |index: usize| SocketAddr::from(([127, 0, 0, 1], port + index as u16));
     let members = (0..nodes).map(|index| (key(index).public(), address(index).to_string()));
-    let config =
-        mesh::Config { namespace: b"bench".into(), identity: key(me), members: members.collect() };
+    let config = mesh::Config {
+        namespace: b"bench".into(),
+        identity: key(me),
+        members: members.collect(),
+        padding_bytes: 0,
+    };
     let runtime = commonware_runtime::tokio::Config::new()
         .with_worker_threads(1)
         .with_storage_directory(dir.join(me.to_string()));

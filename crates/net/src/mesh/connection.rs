@@ -9,6 +9,7 @@ use super::{
     line::Place,
     outbox::Outbox,
     peer::{Peer, SHORTEST_PAUSE},
+    warm::Warmth,
 };
 use crate::{Lane, sockets::Stream};
 use futures::{FutureExt, future::BoxFuture};
@@ -24,7 +25,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     task::coop::unconstrained,
-    time::Instant,
+    time::{Instant, Sleep, sleep_until},
 };
 
 /// What a connection reads, or writes, before the others get a turn.
@@ -70,6 +71,8 @@ pub struct Connection<'a> {
     heard_at: Instant,
     sent_at: Instant,
     since: Instant,
+    warmth: Warmth,
+    ping_alarm: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Connection<'a> {
@@ -99,6 +102,8 @@ impl<'a> Connection<'a> {
             heard_at: Instant::now(),
             sent_at: Instant::now(),
             since: Instant::now(),
+            warmth: Warmth::new(peer.take_padding(shared.padding_bytes), Instant::now()),
+            ping_alarm: None,
         }
     }
 
@@ -122,12 +127,28 @@ impl<'a> Connection<'a> {
         self.peer.waker.register(cx.waker());
         let read = INCOMING.with_borrow_mut(|buffer| self.read(cx, buffer));
         Lane::ALL.into_iter().for_each(|lane| self.deliver(cx, lane));
-        let Err(cause) = read.and_then(|()| Ok(self.write(cx)?)) else { return Poll::Pending };
+        let Err(cause) = read.and_then(|()| Ok(self.write(cx)?)) else {
+            self.await_ping(cx);
+            return Poll::Pending;
+        };
         if matches!(cause, Broken::Violation(_)) {
             self.shared.metrics.violations.inc();
         }
         tracing::debug!(peer = self.index, %cause, "lost a connection");
         Poll::Ready(())
+    }
+
+    /// Each write puts the ping off. The alarm is not moved for that, and just rings early.
+    fn await_ping(&mut self, cx: &mut Context) {
+        self.ping_alarm.take_if(|alarm| alarm.is_elapsed());
+        // A full socket wakes us itself, and would leave the ping overdue until then.
+        let due = self.warmth.ping_at(&self.shared.season, self.sent_at);
+        if let Some(due) = due.filter(|_| self.unsent.is_empty()) {
+            let alarm = self.ping_alarm.get_or_insert_with(|| Box::pin(sleep_until(due)));
+            if alarm.poll_unpin(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+        }
     }
 
     fn read(&mut self, cx: &mut Context, buffer: &mut [u8]) -> Result<(), Broken> {
@@ -188,6 +209,9 @@ impl<'a> Connection<'a> {
                 Frame::Piece { lane, total, bytes } => {
                     self.intakes[lane as usize].take_piece(total, bytes)?;
                 }
+                Frame::Ping => self.warmth.on_ping(self.heard_at)?,
+                Frame::Pong => self.warmth.on_pong(self.heard_at)?,
+                Frame::Padding(_) => self.warmth.on_padding()?,
                 Frame::Grant { lane, credit } => {
                     self.outbox(|outbox| outbox.grant(lane, credit))?
                 }
@@ -255,7 +279,11 @@ impl<'a> Connection<'a> {
                 Frame::Grant { lane, credit }.write(record);
             }
         }
+        self.warmth.signal(&self.shared.season, record, self.sent_at, Instant::now());
         self.outbox(|outbox| outbox.fill(record, LENGTH_BYTES + RECORD_BYTES));
+        if record.len() == LENGTH_BYTES {
+            self.warmth.pad(record);
+        }
         let is_due = record.len() > LENGTH_BYTES;
         if is_due {
             self.sending.seal(record);

@@ -11,6 +11,9 @@ pub const FRAME_HEADER_BYTES: usize = 9;
 /// No piece but a message's last is shorter, so pieces cost little beside their bytes.
 pub const MIN_PIECE_BYTES: usize = 1024;
 const GRANT: u8 = 0x80;
+const PING: u8 = 0x40;
+const PONG: u8 = 0x41;
+const PADDING: u8 = 0x42;
 
 /// A peer broke the protocol, or something between us changed its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +52,10 @@ pub enum Frame<'a> {
         lane: Lane,
         credit: i64,
     },
+    /// These three keep TCP's window open. They have limits of their own, and take no credit.
+    Ping,
+    Pong,
+    Padding(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -56,6 +63,9 @@ impl<'a> Frame<'a> {
         let (tag, number, bytes) = match *self {
             Self::Piece { lane, total, bytes } => (lane as u8, total as u32, bytes),
             Self::Grant { lane, credit } => (lane as u8 | GRANT, credit as u32, &[][..]),
+            Self::Ping => (PING, 0, &[][..]),
+            Self::Pong => (PONG, 0, &[][..]),
+            Self::Padding(bytes) => (PADDING, 0, bytes),
         };
         out.put_u8(tag);
         out.put_u32_le(number);
@@ -68,11 +78,14 @@ impl<'a> Frame<'a> {
         let malformed = Violation("a malformed frame");
         let mut header = input.split_off(..FRAME_HEADER_BYTES).ok_or(malformed)?;
         let (tag, number, len) = (header.get_u8(), header.get_u32_le(), header.get_u32_le());
-        let lane = *Lane::ALL.get(usize::from(tag & !GRANT)).ok_or(malformed)?;
+        let lane = Lane::ALL.get(usize::from(tag & !GRANT)).copied().ok_or(malformed);
         let bytes = input.split_off(..len as usize).ok_or(malformed)?;
-        match tag & GRANT {
-            0 => Ok(Self::Piece { lane, total: number as usize, bytes }),
-            _ if bytes.is_empty() => Ok(Self::Grant { lane, credit: number.into() }),
+        match tag {
+            PADDING => Ok(Self::Padding(bytes)),
+            PING if bytes.is_empty() => Ok(Self::Ping),
+            PONG if bytes.is_empty() => Ok(Self::Pong),
+            _ if tag & GRANT == 0 => Ok(Self::Piece { lane: lane?, total: number as usize, bytes }),
+            _ if bytes.is_empty() => Ok(Self::Grant { lane: lane?, credit: number.into() }),
             _ => Err(malformed),
         }
     }

@@ -217,7 +217,7 @@ impl Scene {
         let namespace = b"fuzz".to_vec();
         let start = |name, index, port| {
             let (namespace, members) = (namespace.clone(), members.clone());
-            let config = Config { namespace, identity: key(index), members };
+            let config = Config { namespace, identity: key(index), members, padding_bytes: 0 };
             super::start(&context.child(name), port, config).unwrap()
         };
         let [_liars_port, honest, victim] = ports;
@@ -232,6 +232,8 @@ impl Scene {
             identity: key(LIAR),
             peers: members.into_iter().map(|(key, address)| Peer::new(key, address)).collect(),
             lines: Lane::ALL.map(|_| Line::new().0),
+            padding_bytes: 0,
+            season: super::warm::Season::new(2, 0, tokio::time::Instant::now()),
             room: Default::default(),
             metrics: MeshMetrics::new(&context.child("liar")),
         };
