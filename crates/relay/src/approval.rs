@@ -28,6 +28,12 @@ impl State {
         block.drawn_at.map_or(0, |drawn| self.now.steady_ms - drawn.steady_ms)
     }
 
+    /// The blocks that lack their approval at this age or more. It passes over no younger block.
+    pub fn unapproved_for(&self, age_ms: u64) -> impl Iterator<Item = &Pending> {
+        let old = self.pending().take_while(move |it| it.included_ms + age_ms <= self.time_ms);
+        old.map(|it| &**it).filter(move |it| !it.approved && self.age_ms(it) >= age_ms)
+    }
+
     /// The tranche of this assignment, if it is genuine and its owner had a ticket for the block.
     pub fn tranche(
         &self,

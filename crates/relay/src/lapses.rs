@@ -98,6 +98,11 @@ impl State {
         self.pending.values().map(Shared::arc).take_while(is_old)
     }
 
+    /// The pending blocks that somebody has called late.
+    pub fn called_late(&self) -> impl Iterator<Item = &Arc<Pending>> {
+        self.pending.late()
+    }
+
     /// As with votes, the entry is ready if any of its blocks is.
     pub(crate) fn vet_late(
         &self,
@@ -147,7 +152,7 @@ impl Draft<'_> {
         late.check(self.validator_set)?;
         for &serial in &late.body.serials {
             if self.state.vet_one_late(late.body.validator, serial).is_ok() {
-                self.state.edit_pending(serial).late.insert(late.body.validator);
+                self.state.pending.call_late(serial, late.body.validator);
                 self.called_late.insert(serial);
             }
         }

@@ -7,7 +7,7 @@ use crate::{
     shared::{Commit, Shared},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, Serial, probe::visiting};
+use lattice_protocol::{BlockId, Serial, ValidatorIndex, probe::visiting};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -23,6 +23,8 @@ pub(crate) struct PendingBlocks {
     by_id: Arc<BTreeMap<BlockId, Serial>>,
     /// Those with a dispute, open or ended.
     accused: Arc<BTreeSet<Serial>>,
+    /// Those that somebody has called late.
+    late: Arc<BTreeSet<Serial>>,
     /// Those without a beacon, by the height that included them.
     undrawn: Arc<BTreeMap<u64, BTreeSet<Serial>>>,
 }
@@ -32,6 +34,9 @@ impl PendingBlocks {
         Arc::make_mut(&mut self.by_id).insert(block.id, block.serial);
         if block.dispute.is_some() {
             Arc::make_mut(&mut self.accused).insert(block.serial);
+        }
+        if !block.late.is_empty() {
+            Arc::make_mut(&mut self.late).insert(block.serial);
         }
         if block.beacon.is_none() {
             Arc::make_mut(&mut self.undrawn).entry(block.height).or_default().insert(block.serial);
@@ -45,6 +50,9 @@ impl PendingBlocks {
         if block.dispute.is_some() {
             Arc::make_mut(&mut self.accused).remove(&serial);
         }
+        if !block.late.is_empty() {
+            Arc::make_mut(&mut self.late).remove(&serial);
+        }
         if block.beacon.is_none() {
             let mut others = self.take_undrawn(block.height);
             others.remove(&serial);
@@ -55,7 +63,7 @@ impl PendingBlocks {
         Some(block)
     }
 
-    /// Not for opening a dispute, and for setting a beacon only after [`Self::take_undrawn`].
+    /// Not for opening a dispute or calling it late, and for setting a beacon only after [`Self::take_undrawn`].
     pub fn edit(&mut self, serial: Serial) -> &mut Pending {
         self.blocks.edit().get_mut(&serial).expect("the block was found pending").edit()
     }
@@ -65,6 +73,15 @@ impl PendingBlocks {
         let block = self.edit(serial);
         block.dispute = Some(dispute);
         block
+    }
+
+    pub fn call_late(&mut self, serial: Serial, by: ValidatorIndex) {
+        Arc::make_mut(&mut self.late).insert(serial);
+        self.edit(serial).late.insert(by);
+    }
+
+    pub fn late(&self) -> impl Iterator<Item = &Arc<Pending>> {
+        visiting(self.late.iter()).map(|serial| self.blocks[serial].arc())
     }
 
     pub fn take_undrawn(&mut self, height: u64) -> BTreeSet<Serial> {

@@ -1,5 +1,6 @@
 //! Approval (R5, R6): validators drawn at random check an included block again.
 
+mod agenda;
 pub mod assignments;
 pub mod checking;
 pub mod collecting;
@@ -33,7 +34,7 @@ pub struct Approver {
     assignments: Assignments,
     collecting: Collecting,
     voter: Voter,
-    /// When to look at all pending blocks again. A new state brings it forward to now.
+    /// When to look at this validator's own duties again. A new state brings it forward to now.
     reconcile_at: u64,
     /// The blocks that have a new beacon or verdict. Other events than a state look only at these.
     touched: BTreeSet<Serial>,
@@ -59,6 +60,13 @@ impl Approver {
             self.assignments.look_at(ctx, &self.beacons, blocks());
             self.collecting.look_at(ctx, &self.beacons, blocks());
             self.owed_at = 0;
+        }
+        if self.assignments.is_any_due(ctx) {
+            let owed = self.assignments.unmet().count();
+            self.assignments.reconcile(ctx, &self.beacons);
+            if self.assignments.unmet().count() != owed {
+                self.owed_at = 0;
+            }
         }
         if take(&mut self.has_new_beacon) {
             self.collecting.take_early(ctx);

@@ -45,8 +45,8 @@ pub fn owed(ctx: &Context, assignments: &Assignments, voter: &Voter) -> Vec<Owed
     // And those with one that is late here, and has no verdict yet.
     let mut late = BTreeSet::new();
     let mut all = lapses::trials(ctx, |serial| voter.is_adopting(serial));
-    let called_late = ctx.state.past_grace().filter(|pending| !pending.late.is_empty());
-    let contested = ctx.state.disputed().chain(called_late).map(|pending| pending.serial);
+    let contested =
+        ctx.state.disputed().chain(ctx.state.called_late()).map(|pending| pending.serial);
     let serials =
         BTreeSet::from_iter(assignments.unmet().chain(contested).filter(|_| ctx.may_sign()));
     for pending in serials.into_iter().filter_map(|serial| ctx.state.pending_at(serial)) {

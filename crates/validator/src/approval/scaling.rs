@@ -86,3 +86,22 @@ fn a_blocks_entries_cost_the_relay_chain_the_same_among_few_and_many() {
     });
     assert!(few > 0 && many == few, "{few} among few, and {many} among many");
 }
+
+#[test]
+fn a_relay_block_without_news_costs_the_same_among_few_and_many() {
+    let [few, many] = [4, 120].map(|chains| {
+        let mut h = Harness::of(crowd(chains), 0);
+        (0..chains as u64).for_each(|serial| _ = h.record(h.net.block(serial).id, Verdict::Valid));
+        let mut duties = Duties::new(std::mem::replace(&mut h.ctx, Harness::new(4).ctx), 0);
+        let [_, second] = [0; 2].map(|_| {
+            h.net.idle(100);
+            let state = Arc::new(h.net.state.clone());
+            chores(|| {
+                duties.on_consensus(state, Mode::Voting);
+                duties.settle();
+            })
+        });
+        second
+    });
+    assert!(many <= few + 2, "{few} among few, and {many} among many");
+}
