@@ -169,6 +169,8 @@ pub struct Status {
     pub repair: Progress,
     pub checks_begun: u64,
     pub checks_waiting: usize,
+    /// The longest that a block which was saved here has been due and not included, in relay time.
+    pub inclusion_wait_ms: u64,
     /// Verdicts of this validator that were refuted (R8).
     pub alarms: u64,
 }

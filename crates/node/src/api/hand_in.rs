@@ -239,9 +239,7 @@ fn begin(
         if matches!(backed, Err(Declined::WrongBundle)) {
             api.hand_ins.note_wrong_bundle(&chain);
         }
-        let candidate = backed.map_err(problems::declined)?;
-        api.saved.lock().note(&api.validator.state(), candidate.clone());
-        Ok(candidate)
+        backed.map_err(problems::declined)
     };
     // A task of its own, so that the backer's work goes on if the producer hangs up.
     (tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))), reading)

@@ -58,7 +58,6 @@ struct Api {
     /// that an honest hand-in never waits behind the slower checks.
     header_checks: places::Turns,
     screening: places::Turns,
-    saved: parking_lot::Mutex<waiting::Saved>,
     /// The newest final relay block, once there has been one in this run.
     newest: tokio::sync::watch::Sender<Option<Arc<Finalized>>>,
     genesis: OnceLock<bytes::Bytes>,
@@ -111,7 +110,6 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         checking: Default::default(),
         header_checks: Default::default(),
         screening: Default::default(),
-        saved: Default::default(),
         newest: Default::default(),
         genesis: Default::default(),
         clients_genesis: Default::default(),
@@ -193,8 +191,6 @@ async fn follow(api: Weak<Api>, heights: impl Stream<Item = Option<Arc<Finalized
         if height.is_some() {
             api.newest.send_replace(height);
         }
-        let again = api.saved.lock().follow(api.validator.validator_set(), &api.validator.state());
-        again.into_iter().for_each(|entry| api.validator.consensus().submit(entry));
     }
 }
 
