@@ -9,6 +9,20 @@ use lattice_protocol::{ValidatorIndex, ValidatorSet};
 
 /// From this many validators for each core on, the cores are seldom idle when a message comes.
 const CROWD: usize = 2;
+/// From this many on, wakings and syncs are a large part of all that the machine does.
+const THRONG: usize = 8;
+/// Much longer, and producers would take their backers for overdue.
+const MOST_BATCH_MS: u64 = 400;
+
+pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattice_policy::Config {
+    let is_thronged = at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores();
+    let batch_ms = u64::from(validator_set.params().block_time_ms) / 2;
+    lattice_policy::Config {
+        chunk_batch_ms: if is_thronged { batch_ms.min(MOST_BATCH_MS) } else { 0 },
+        shares_a_thread: is_thronged,
+        ..Default::default()
+    }
+}
 
 pub(crate) fn threads(config: &Config, parts: &Parts) -> std::io::Result<Threads> {
     let addresses = addresses(&parts.validator_set);

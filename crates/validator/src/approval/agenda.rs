@@ -3,7 +3,10 @@
 use crate::context::Context;
 use lattice_protocol::Serial;
 use lattice_relay::{Pending, State};
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The blocks of `serials` that still lack their approval. `forget` is told of the others.
 pub fn unapproved(
@@ -35,7 +38,8 @@ impl Arrivals {
         for block in state.pending_from(std::mem::replace(&mut self.unseen, state.next_serial())) {
             self.undrawn.entry(block.height).or_default().push(block.serial);
         }
-        let drawn = self.undrawn.extract_if(.., |&height, _| state.undrawn(height).next().is_none());
+        let drawn =
+            self.undrawn.extract_if(.., |&height, _| state.undrawn(height).next().is_none());
         drawn.flat_map(|(_, serials)| serials).collect()
     }
 }

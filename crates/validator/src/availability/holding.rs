@@ -51,6 +51,9 @@ pub struct Holder {
     paid: Recent<BlockId, Paid>,
     final_numbers: BTreeMap<ChainName, FinalNumbers>,
     has_caught_up: bool,
+    /// Those of `writing` that wait for the next batch, and when that may begin.
+    batch: Vec<AvailabilityJob>,
+    batch_at: u64,
 }
 
 impl Default for Holder {
@@ -63,6 +66,8 @@ impl Default for Holder {
             paid: Recent::new(PAID_KEPT),
             final_numbers: BTreeMap::new(),
             has_caught_up: false,
+            batch: Vec::new(),
+            batch_at: 0,
         }
     }
 }
@@ -117,13 +122,21 @@ impl Holder {
             self.paid.insert(block, Paid { at_ms: ctx.disk.ages.now_ms(), until }, 1);
         }
         self.writing.insert((block, tick), backers.into_iter().collect());
-        ctx.job(AvailabilityJob::Hold {
+        self.batch.push(AvailabilityJob::Hold {
             block,
             tick,
             until,
             new: Some(Box::new((header, chunk.clone()))),
         });
+        self.write_if_due(ctx);
         Some((block, chunk))
+    }
+
+    pub fn write_if_due(&mut self, ctx: &mut Context) {
+        if ctx.now >= self.batch_at && !self.batch.is_empty() {
+            self.batch_at = ctx.now + ctx.policy.chunk_batch_ms;
+            self.batch.drain(..).for_each(|job| ctx.job(job));
+        }
     }
 
     pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, tick: u64) {

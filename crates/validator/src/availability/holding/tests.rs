@@ -167,3 +167,17 @@ fn a_holder_whose_tick_ends_during_the_write_signs_for_both() {
     let tick = |(_, sent)| if let Message::AvailabilityVote(vote) = sent { vote.tick } else { 9 };
     assert_eq!(Vec::from_iter(h.sent().into_iter().map(tick)), [0, 1]);
 }
+
+#[test]
+fn on_a_crowded_host_the_first_chunk_is_written_at_once_and_the_next_together() {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    h.facts().policy = lattice_policy::Config { chunk_batch_ms: 300, ..Default::default() }.into();
+    let written = [1000, 1001, 1002].map(|bytes| {
+        let delivery = delivery(&h, &h.block(&chain(0), bytes));
+        h.pass(100);
+        deliver(&mut h, &mut holder, delivery)
+    });
+    h.pass(100);
+    holder.write_if_due(&mut h.ctx);
+    assert_eq!((written, h.jobs().len()), ([true, false, false], 2));
+}
