@@ -40,7 +40,7 @@ pub use lattice_http::{Code, Problem, pass, wire};
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
-pub use twins::Crossing;
+pub use twins::{Crossing, twin};
 
 use connections::http;
 use futures::future::BoxFuture;

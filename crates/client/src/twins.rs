@@ -5,7 +5,7 @@
 //! under another id. A team that took its block for lost would send the contents again.
 
 use crate::{Client, Code, Draft, Error, Progress, Undelivered, blocking, describes, draft};
-use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey, ValidatorSet};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
@@ -22,6 +22,11 @@ pub(crate) fn are_restated(one: &Header, other: &Header) -> bool {
     *one == Header { cpu_ms: one.cpu_ms, parts: one.parts, ..other.clone() }
 }
 
+/// The header that `old` has in the epoch of `validator_set`, on `parent`.
+pub fn twin(validator_set: &ValidatorSet, old: &Header, parent: BlockId, bundle: &[u8]) -> Header {
+    Header { parent, chunk_root: draft::chunk_root(validator_set, bundle), ..old.clone() }
+}
+
 /// A chain that has arrived in a later epoch.
 pub struct Crossing {
     pub client: Client,
@@ -34,15 +39,16 @@ pub struct Crossing {
 }
 
 impl Client {
-    /// Whether the final block of `proof` is the twin of `header`, whose bundle is fetched if it may be.
+    /// Whether the final block of `proof` is the twin of `header`. If it may be, its bundle is fetched.
+    /// That one is owed, while the closing may have cut the spreading of the other short.
     pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
-        let winner = proof.header.clone();
-        if proof.links.is_empty() || winner == *header || !are_alike(header, &winner) {
+        let (winner, header) = (&proof.header, header.clone());
+        if proof.links.is_empty() || *winner == header || !are_alike(&header, winner) {
             return Ok(false);
         }
         let (bundle, validator_set) =
-            (self.bundle(header.id()).await?, self.validator_set().clone());
-        Ok(blocking(move || describes(&validator_set, &winner, &bundle)).await)
+            (self.bundle(winner.id()).await?, self.validator_set().clone());
+        Ok(blocking(move || describes(&validator_set, &header, &bundle)).await)
     }
 
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
@@ -115,8 +121,8 @@ impl Crossing {
             let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
             return Ok(blocking(move || Some(winner).filter(is_twin)).await.unwrap_or(old));
         }
-        let chunk_root = blocking(move || draft::chunk_root(&validator_set, &bundle)).await;
-        let twin = Header { parent, chunk_root, ..old.clone() };
+        let header = old.clone();
+        let twin = blocking(move || twin(&validator_set, &header, parent, &bundle)).await;
         // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.
         let is_first = old.number == self.final_number + 1 && self.has_chain;
         Ok(if twin != old && is_first && self.is_barred(&old).await? { old } else { twin })

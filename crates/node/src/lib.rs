@@ -4,6 +4,7 @@ pub mod api;
 pub mod ceremony;
 mod compiling;
 mod config;
+pub mod courier;
 mod data;
 pub mod doctor;
 mod identity;

@@ -9,6 +9,8 @@ const MECHANISMS: &str = include_str!("../mechanisms.txt");
 
 /// The context's labels that come before each of a validator's own names.
 const PREFIX: &str = "validator_node_";
+/// The label before those, in any epoch but the first.
+pub(crate) const SUCCESSOR: &str = "successor";
 
 /// Which seeds a batch plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,11 +68,21 @@ pub(crate) struct Scrapes {
     series: BTreeMap<String, u64>,
     /// When it was last read, so that killing many at once reads it once.
     pub read_ms: u64,
+    /// The label of its epoch's series, unless that is the first.
+    successor: Option<String>,
 }
 
 impl Scrapes {
+    pub fn of_successor(nth: usize) -> Self {
+        Self { successor: Some(format!("{SUCCESSOR}=\"{nth}\"")), ..Self::default() }
+    }
+
     pub fn read(&mut self, text: &str) {
-        let samples = text.lines().filter_map(|line| line.strip_prefix(PREFIX)?.rsplit_once(' '));
+        let own = text.lines().filter_map(|line| match &self.successor {
+            None => Some(line),
+            Some(label) => line.strip_prefix(SUCCESSOR)?.get(1..).filter(|it| it.contains(label)),
+        });
+        let samples = own.filter_map(|line| line.strip_prefix(PREFIX)?.rsplit_once(' '));
         for (series, value) in samples.filter(|(series, _)| series.contains("_total{")) {
             if let Ok(value) = value.parse() {
                 self.series.insert(series.into(), value);
@@ -89,7 +101,7 @@ impl Scrapes {
                         is_honest = index.parse().is_ok_and(|i| honest.contains(&i))
                     }
                     // The engine labels some of its counters with a peer's key.
-                    ("run" | "peer" | "leader", _) => {}
+                    ("run" | "peer" | "leader" | SUCCESSOR, _) => {}
                     (_, value) => name = format!("{name}:{value}"),
                 }
             }

@@ -1,6 +1,10 @@
 //! What a seed stands for: a network, its liars, its producers, and a storm of faults.
 
-use crate::{Conduct, Hardware, Load, Scale, Setup, Weather};
+mod changes;
+
+pub use changes::Change;
+
+use crate::{Conduct, Hardware, Load, Scale, Setup, Weather, storm::SMALL_SKEW_MS};
 use lattice_adversary::Behaviour;
 use lattice_protocol::{Params, SOUNDNESS_BITS, Thresholds, USUAL_BUNDLE_BYTES, ValidatorIndex};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
@@ -78,6 +82,28 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// The same fault of operators, for the validators at their `seat`s.
+    pub(crate) fn seated(&self, seat: impl Fn(ValidatorIndex) -> Option<ValidatorIndex>) -> Self {
+        let mut fault = self.clone();
+        if let Self::Machines(victims, _)
+        | Self::Partition { side: victims, .. }
+        | Self::HoldBack { to: victims, .. } = &mut fault
+        {
+            *victims = victims.iter().copied().filter_map(seat).collect();
+        }
+        fault
+    }
+
+    /// Those who count as faulty for it.
+    fn losers(&self) -> Vec<ValidatorIndex> {
+        use Mishap::{Rollback, Rot, Skew, Wipe};
+        match self {
+            Self::Machines(victims, Wipe | Rollback { .. } | Rot { .. }) => victims.clone(),
+            Self::Machines(victims, Skew { ms }) if *ms > SMALL_SKEW_MS => victims.clone(),
+            _ => Vec::new(),
+        }
+    }
+
     fn strikes(&self, validator: ValidatorIndex) -> bool {
         match self {
             Self::Machines(victims, _)
@@ -109,6 +135,7 @@ pub struct Plan {
     /// Whether the liars are so many that progress needs their help, and so stop with the storm.
     pub liars_repent: bool,
     pub episodes: Vec<Episode>,
+    pub changes: Vec<Change>,
     /// All faults are undone by then.
     pub storm_ms: u64,
 }
@@ -185,7 +212,9 @@ impl Plan {
         }
         let owners = HOSTILE_OWNERS.into_iter().filter(|_| rng.random_bool(0.08));
         setup.chains.extend(owners);
-        Self { setup, lies_from_ms, liars_repent, episodes, storm_ms }
+        let changes = Vec::new();
+        let plan = Self { setup, lies_from_ms, liars_repent, episodes, changes, storm_ms };
+        if seed % 8 == 3 { plan.with_changes() } else { plan }
     }
 
     /// The same storm on a relay chain with the default block time and period. The plans' own are
@@ -198,7 +227,6 @@ impl Plan {
 
     /// From this time on, a quorum of honest validators meets no more faults.
     pub fn promised_from_ms(&self) -> u64 {
-        let thresholds = Thresholds::new(self.setup.validators.into());
         let end_ms = |episode: &Episode| episode.at_ms + episode.for_ms;
         let leaves_a_quorum = |&from_ms: &u64| {
             let later = || self.episodes.iter().filter(|episode| end_ms(episode) > from_ms);
@@ -206,7 +234,7 @@ impl Plan {
                 self.setup.liars.iter().all(|liar| liar.0 != *one)
                     && !later().any(|episode| episode.fault.strikes(*one))
             };
-            thresholds.indices().filter(is_well).count() >= thresholds.quorum()
+            self.has_quorums(is_well)
         };
         let ends = self.episodes.iter().map(end_ms).chain([0]);
         ends.filter(leaves_a_quorum).min().unwrap_or(self.storm_ms)

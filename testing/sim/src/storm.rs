@@ -13,8 +13,11 @@ use std::collections::BTreeMap;
 /// block has less: [`PROMISED_WAIT_MS`](crate::PROMISED_WAIT_MS).
 const RECOVERY_MS: u64 = 120_000;
 
+/// Two changes may each wait two minutes for the absent, or lapse.
+const CHANGES_MS: u64 = 400_000;
+
 /// A clock that was further ahead than this is put right with a restart.
-const SMALL_SKEW_MS: i64 = 60_000;
+pub(crate) const SMALL_SKEW_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum StormStep {
@@ -30,10 +33,13 @@ pub fn play(plan: &Plan) -> Result<Summary, Failure> {
         begin_and_play(world, plan).await;
         tracing::info!("SIM calm");
         if plan.liars_repent {
-            world.machines.iter_mut().for_each(|machine| machine.lie_from_ms(u64::MAX));
+            world.lie_from_ms(u64::MAX);
         }
         calm(world).await;
-        if aftermath::is_played(&plan.setup) && world.checker().is_content() {
+        if aftermath::is_played(&plan.setup)
+            && plan.changes.is_empty()
+            && world.checker().is_content()
+        {
             aftermath::play(world, &plan.setup, began_ms).await;
         }
     })
@@ -42,7 +48,8 @@ pub fn play(plan: &Plan) -> Result<Summary, Failure> {
 /// Sets the liars and the producers going, and plays the storm. Its times count from now.
 pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
     let began_ms = world.now_ms();
-    world.machines.iter_mut().for_each(|one| one.lie_from_ms(began_ms + plan.lies_from_ms));
+    world.lie_from_ms(began_ms + plan.lies_from_ms);
+    plan.changes.iter().for_each(|change| world.agree(change.clone()));
     world.produce();
     let mut steps = Vec::new();
     for (i, episode) in plan.episodes.iter().enumerate() {
@@ -60,23 +67,45 @@ pub(crate) async fn begin_and_play(world: &mut World, plan: &Plan) {
         world.run_for((began_ms + at_ms).saturating_sub(world.now_ms())).await;
         let fault = &plan.episodes[i].fault;
         match (step, fault) {
-            (StormStep::Copy, Fault::Machines(victims, _)) => {
-                images.insert(i, world.machine(victims[0]).disk.copy());
+            (StormStep::Copy, Fault::Machines(victims, _)) => world.in_each_epoch(|epoch| {
+                let image = epoch.seat(victims[0]).map(|at| epoch.machine(at).disk.copy());
+                images.extend(image.map(|image| ((i, epoch.validator_set().hash()), image)));
+            }),
+            (StormStep::Begin, _) => {
+                world.epochs.faults.insert(i, fault.clone());
+                world.in_each_epoch(|it| {
+                    begin(it, fault, images.get(&(i, it.validator_set().hash())));
+                });
             }
-            (StormStep::Begin, _) => begin(world, fault, images.get(&i)),
-            _ => undo(world, fault),
+            _ => {
+                world.epochs.faults.remove(&i);
+                world.in_each_epoch(|epoch| undo(epoch, fault));
+            }
         }
     }
     world.run_for((began_ms + plan.storm_ms).saturating_sub(world.now_ms())).await;
 }
 
-pub(crate) async fn calm(world: &mut World) {
-    world.checker().promise_from(world.now_ms());
-    let before = world.checker().tally().owed;
-    world.expect("a new block falls due", RECOVERY_MS, |w| w.checker().tally().owed > before).await;
+/// Waits until all that is under way has ended, and checks that nothing was lost.
+pub async fn calm(world: &mut World) {
+    world.promise_from(world.now_ms());
+    world.expect("every chain has arrived in the last epoch", CHANGES_MS, World::has_changed).await;
+    let before = world.tally().owed;
+    world.expect("a new block falls due", RECOVERY_MS, |world| world.tally().owed > before).await;
     world.producers.iter().for_each(|producer| producer.retire());
     let what = "every honest block is final and every dispute has ended";
-    world.expect(what, RECOVERY_MS, |world| world.checker().is_settled()).await;
+    world.expect(what, RECOVERY_MS, World::is_settled).await;
+    let first = world.validator_set().clone();
+    if !world.is_over() {
+        expect_whole(world).await;
+    }
+    for epoch in world.successors().filter(|epoch| !epoch.is_over()) {
+        expect_whole(epoch).await;
+        epoch.expect_linked_to(&first).await;
+    }
+}
+
+async fn expect_whole(world: &mut World) {
     world.expect_health(RECOVERY_MS).await;
     let honest = world.checker().honest().to_vec();
     // Only a liar's silence excuses a repair that stays in doubt.
@@ -100,9 +129,9 @@ pub(crate) async fn expect_all_intact(world: &mut World) {
     }
 }
 
-fn begin(world: &mut World, fault: &Fault, image: Option<&Image>) {
+pub(crate) fn begin(world: &mut World, fault: &Fault, image: Option<&Image>) {
     tracing::info!(?fault, "SIM begin");
-    match fault {
+    match &fault.seated(|operator| world.seat(operator)) {
         Fault::Machines(victims, mishap) => {
             victims.iter().for_each(|&victim| strike(world, victim, *mishap, image));
         }
@@ -136,7 +165,7 @@ fn deafness(lot: u64, packet: &Packet) -> Fate {
 
 fn undo(world: &mut World, fault: &Fault) {
     tracing::info!(?fault, "SIM undo");
-    match fault {
+    match &fault.seated(|operator| world.seat(operator)) {
         Fault::Machines(victims, mishap) => {
             victims.iter().for_each(|&victim| mend(world, victim, *mishap));
         }
@@ -164,7 +193,8 @@ fn strike(world: &mut World, victim: ValidatorIndex, mishap: Mishap, image: Opti
         }
         Mishap::Rollback { .. } => {
             machine.kill();
-            machine.disk.restore(image.expect("the copy comes first"));
+            // A copy from before an epoch was founded has nothing of it.
+            image.map_or_else(|| machine.disk.wipe(), |image| machine.disk.restore(image));
         }
         Mishap::Rot { bits, sectors, reads, restart } => {
             if restart {

@@ -97,9 +97,7 @@ pub async fn handover(
     Query(Known { known }): Query<Known>,
 ) -> Result<Response, Problem> {
     let newest = api.newest.borrow().clone();
-    let arrival = newest
-        .filter(|it| it.state.leaf_count() > known && it.finality_certificate.headers.len() == 1)
-        .and_then(|it| it.state.arrival(it.finality_certificate.clone()));
+    let arrival = newest.and_then(|newest| crate::courier::handover(&newest, known));
     send(&api.limits, encode(&arrival).into())
 }
 

@@ -118,7 +118,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     let validator_set = api.validator.validator_set();
     if let Some(old) = validator_set.seats().and(validator_set.predecessor()) {
         let (old, api) = (lattice_client::Client::of_past(old), Arc::downgrade(&api));
-        tokio::spawn(courier::run(api.clone(), old.clone()));
+        tokio::spawn(courier::run(api.clone(), old.clone(), validator_set.clone()));
         tokio::spawn(heirlooms::run(api, old, validator_set.clone(), data));
     }
     let own = Router::new()

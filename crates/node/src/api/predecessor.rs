@@ -12,9 +12,8 @@ use lattice_http::{
     server::Permits,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{Awaited, BlockId, ChainName, Params, Proof, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Proof, ValidatorSet};
 use lattice_relay::State;
-use lattice_validator::proof_life_ms;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -34,11 +33,6 @@ pub struct Predecessor {
 
 fn is_absent(problem: &Problem) -> bool {
     matches!(problem.code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
-}
-
-/// Relay time follows most clocks forward and never returns, so this goes by attested time.
-fn has_retired(state: &State, params: &Params) -> bool {
-    state.clock_ms() > proof_life_ms(params)
 }
 
 /// Each read takes this epoch's `own` answer, and replaces it only if that finds nothing.
@@ -101,14 +95,7 @@ impl Predecessor {
 
     /// Whether all that the old validators kept has had its life.
     pub fn has_retired(&self) -> bool {
-        let (state, params) = ((self.state)(), self.validator_set.params());
-        match self.validator_set.opening().and_then(|opening| opening.awaited.as_ref()) {
-            None => has_retired(&state, params),
-            Some(&Awaited { retention_ms, .. }) => {
-                state.settled_age_ms()
-                    > Some(proof_life_ms(&Params { retention_ms, ..params.clone() }))
-            }
-        }
+        crate::courier::has_retired(&self.validator_set, &(self.state)())
     }
 
     pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
@@ -148,18 +135,4 @@ impl Predecessor {
             )),
         }
     }
-}
-
-/// Bug 355.
-#[cfg(test)]
-#[test]
-fn the_old_epoch_is_asked_for_a_proofs_life_whatever_the_clocks_say() {
-    let mut net = lattice_relay::testing::Net::new(4, 0);
-    let params = net.validator_set.params().clone();
-    net.idle(2 * proof_life_ms(&params));
-    assert!(!has_retired(&net.state, &params));
-    let time =
-        lattice_protocol::Attestation::Clock { from_ms: 0, to_ms: proof_life_ms(&params) + 1 };
-    net.step(&[net.attested(time)]);
-    assert!(has_retired(&net.state, &params));
 }

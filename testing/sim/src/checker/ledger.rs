@@ -48,7 +48,7 @@ pub struct Ledger {
     /// By serial.
     pub blocks: Vec<Included>,
     draws: Draws,
-    finalized: BTreeMap<ChainName, Tip>,
+    pub finalized: BTreeMap<ChainName, Tip>,
     pub disabled: BTreeSet<ValidatorIndex>,
     /// Accusations at this height that must open a dispute.
     accusations: Vec<Serial>,

@@ -34,6 +34,8 @@ pub enum Violation {
     FalseCertificate(BlockId),
     #[error("saved block {0:?} is lost: validator {1} answers {2}")]
     Lost(BlockId, ValidatorIndex, String),
+    #[error("a change of validators went wrong: {0} (R14 to R17)")]
+    BadChange(String),
     #[error("honest validator {0} raised an alarm")]
     Alarm(ValidatorIndex),
     #[error("validator {0} stopped for no good reason: {1}")]

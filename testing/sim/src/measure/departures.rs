@@ -15,6 +15,10 @@ impl Script {
         let (scenario, factor) = (&self.scenario, self.engine_factor);
         let all = [
             (scenario.needs(Feature::Gateways), "there are no gateways: producers call backers"),
+            (
+                scenario.needs(Feature::ValidatorChanges),
+                "each epoch has links and workers of its own; traffic and pace are the first one's",
+            ),
             (scenario.needs(Feature::FixedWork), &format!("1 ms of work_ms takes {factor} ms")),
         ];
         all.into_iter().filter(|one| one.0).map(|one| one.1.into()).collect()

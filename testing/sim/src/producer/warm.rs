@@ -61,16 +61,13 @@ impl Warm {
 }
 
 impl Producer {
-    fn round_trip(&self) -> Duration {
-        Duration::from_millis(self.site.setup.hardware.map_or(0, |hardware| hardware.round_trip_ms))
-    }
-
     fn largest_bytes(&self) -> usize {
         self.load.bundle_bytes[1] as usize * self.site.setup.bundle_scale()
     }
 
     pub(super) fn is_worth_warming(&self) -> bool {
-        Config::default().is_worth_warming(self.largest_bytes(), self.round_trip())
+        self.conduct == super::Conduct::Honest
+            && Config::default().is_worth_warming(self.largest_bytes(), self.site.round_trip())
     }
 
     pub(super) async fn keep_warm(self) {

@@ -79,7 +79,9 @@ fn a_seed_fails_when_a_block_waits_a_minute_with_a_quorum_that_is_well() {
         Episode { at_ms: 0, for_ms: 2000, fault: fault(vec![0, 1]) },
         Episode { at_ms: 0, for_ms: 70_000, fault: fault(vec![0]) },
     ];
-    let plan = Plan { setup, lies_from_ms: 0, liars_repent: false, episodes, storm_ms: 70_000 };
+    let changes = Vec::new();
+    let plan =
+        Plan { setup, lies_from_ms: 0, liars_repent: false, episodes, changes, storm_ms: 70_000 };
     assert_eq!(plan.promised_from_ms(), 2000);
     let failure = play(&plan).unwrap_err();
     assert!(matches!(failure.violations[..], [Violation::Overdue(..)]), "{failure:?}");
