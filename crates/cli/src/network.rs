@@ -54,8 +54,16 @@ impl Network {
         command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let client = Client::new(self.validator_set()?);
-        tokio::runtime::Runtime::new()?
-            .block_on(async { command(&client.newest().await, self.output()).await })
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let (given, client) = (client.validator_set().epoch(), client.newest().await);
+            if client.validator_set().epoch() > given {
+                eprintln!(
+                    "the validators have changed; get their genesis with `lattice change status \
+                     --save FILE` before the old ones retire"
+                );
+            }
+            command(&client, self.output()).await
+        })
     }
 }
 

@@ -55,7 +55,7 @@ fn drill(scenario: &str, passes: bool) -> Value {
 }
 
 #[test]
-#[ignore = "long"]
+#[ignore = "slow"]
 fn a_drill_changes_its_validators_while_some_lie_and_some_crash() {
     let trouble = r#"
         [[chains]]

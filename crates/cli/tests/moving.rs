@@ -53,7 +53,36 @@ fn a_gateway_starts_after_half_of_the_validators_have_moved() {
         network.wait_until_synced(mover);
     }
     (0..4).for_each(|n| expect_true_addresses(&network, n));
+    expect_a_gateway_to_start(&network);
+}
 
+/// Nobody edits a genesis, and only the mover restarts. Each move needs the movers before it.
+#[test]
+fn validators_and_clients_follow_signed_moves() {
+    let mut network = Network::found();
+    let mut running = network.start_all();
+    for mover in [3, 2, 1] {
+        running[mover].terminate();
+        let (listen, api) = (free_address(), free_address());
+        (network.configs[mover].listen, network.configs[mover].api) = (listen, api);
+        let moves = |url: &str| {
+            let place = [format!("--validator={listen}"), format!("--api=http://{api}{url}")];
+            network.command("move", mover).args(place).output().unwrap().status.success()
+        };
+        assert!(!moves("/?") && moves("") && moves(""));
+        running[mover] = network.start(mover);
+        let peers = || network.status(mover).filter(|it| it["validator"]["peers"] == 3);
+        eventually("all have found it", peers);
+        network.wait_until_synced(mover);
+        let list = || get(api, "/v1/validators").filter(|all| all.contains(&api.to_string()));
+        eventually("it is listed there", list);
+    }
+    expect_a_gateway_to_start(&network);
+    let show = ["chain", "show", "toy", "--genesis=genesis.json"];
+    assert!(lattice().args(show).current_dir(network.dir.path()).status().unwrap().success());
+}
+
+fn expect_a_gateway_to_start(network: &Network) {
     let (folder, address) = (network.dir.path(), free_address());
     keyfile::write(&folder.join("toy.key"), &Seed([1; 32]), None).unwrap();
     let mut command = lattice();

@@ -229,7 +229,11 @@ impl Client {
     /// A client of the newest epoch that a quick look finds. It may be this one.
     pub async fn newest(mut self) -> Self {
         let is_closed = |info: ChangeInfo| matches!(info.phase, PhaseInfo::Closed { .. });
-        while timeout(SURVEY_PAUSE, self.glance()).await.ok().flatten().is_some_and(is_closed)
+        while tokio::join!(self.learn_locations(), timeout(SURVEY_PAUSE, self.glance()))
+            .1
+            .ok()
+            .flatten()
+            .is_some_and(is_closed)
             && let Ok(Some(successor)) = self.successor().await
         {
             self = successor;

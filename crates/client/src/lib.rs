@@ -14,6 +14,8 @@ mod epochs;
 mod groups;
 mod hand_in;
 mod history;
+mod locations;
+pub mod past;
 mod peers;
 mod proven;
 mod quorum_query;
@@ -61,7 +63,12 @@ pub type Carrier = Arc<
 
 /// A connection to one network. Clones share connections, and what they have learned.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, quorum_query::Care);
+pub struct Client(
+    Arc<Shared>,
+    quorum_query::Care,
+    /// Whether validators are to answer for their own epoch alone.
+    bool,
+);
 
 struct Shared {
     config: Config,
@@ -88,6 +95,8 @@ struct Shared {
     has_moved: tokio::sync::watch::Sender<bool>,
     /// Its caller has asked the later epochs itself.
     is_past: bool,
+    earlier: Mutex<past::Earlier>,
+    locations: Mutex<locations::Locations>,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -117,10 +126,12 @@ impl Client {
             lineage: Mutex::default(),
             has_moved: Default::default(),
             is_past: false,
+            earlier: Mutex::default(),
+            locations: Mutex::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };
-        Self(Arc::new(shared), quorum_query::Care::Thorough)
+        Self(Arc::new(shared), quorum_query::Care::Thorough, false)
     }
 
     /// Another client over the same connections. Its questions never make this one's wait their turn.

@@ -83,6 +83,10 @@ impl Client {
 
     /// A saved block's bundle, verified against its id.
     pub async fn bundle(&self, id: BlockId) -> Result<Bytes, Error> {
+        self.in_any_epoch(|it| async move { it.own_bundle(id).await }, |_, bundle| Ok(bundle)).await
+    }
+
+    async fn own_bundle(&self, id: BlockId) -> Result<Bytes, Error> {
         let (awake, header) = self.header(id).await?;
         // A rebuild is silent for long, so begin with a validator that has just shown itself alive.
         let mut order = self.some(self.0.config.most_asked);
@@ -135,7 +139,9 @@ impl Client {
 
     /// The verified proof that a block is final, invalid or orphaned.
     pub async fn ruling(&self, id: BlockId) -> Result<Proof, Error> {
-        self.first(|at| self.ruling_at(at, id, Duration::ZERO)).await
+        let read =
+            |it: Self| async move { it.first(|at| it.ruling_at(at, id, Duration::ZERO)).await };
+        self.in_any_epoch(read, |_, proof| Ok(proof)).await
     }
 
     /// A block's verified finality proof.

@@ -26,7 +26,8 @@ impl Client {
     /// A block's proven status. One that is not on the relay chain is `received`. It misses nothing that
     /// was on the relay chain at this call, unless the client is [polling](Self::polling).
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
-        self.first_of_all(|at| self.status_at(at, id)).await
+        let read = |it: Self| async move { it.first_of_all(|at| it.status_at(at, id)).await };
+        self.in_any_epoch(read, crate::past::inherited).await
     }
 
     /// A poll goes by any relay block that is recent by this machine's clock. A wrong clock costs it a nonce.

@@ -4,12 +4,16 @@
 //! block may become final as its *twin*: the same bundle on the same parent, or on that parent's twin,
 //! under another id. A team that took its block for lost would send the contents again.
 
-use crate::{Client, Code, Draft, Error, Progress, Undelivered, blocking, describes, draft};
+use crate::{
+    Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
+};
 use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey, ValidatorSet};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// At most so many, if they are silent.
+const ASKED: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Whether they are the same but for what twins may differ in.
@@ -55,7 +59,7 @@ impl Client {
     pub async fn wait_arrival(mut self, chain: &ChainName) -> Crossing {
         let mut pause = PAUSE;
         let (has_chain, final_number) = loop {
-            match self.current_chain(chain).await {
+            match self.any_tip(chain).await {
                 Ok(proven) => break (true, proven.info.finalized.number),
                 Err(error) if error.code() == Some(Code::UnknownChain) => break (false, 0),
                 Err(_) => {}
@@ -67,6 +71,21 @@ impl Client {
         };
         let asking = Self::of_past(self.validator_set().clone());
         Crossing { client: self, asking, has_chain, final_number, twins: BTreeMap::new() }
+    }
+
+    /// Every tip of this epoch is past all that the earlier ones have finalized, so it need not be current.
+    /// That spares the relay block which a nonce would wait for, and which a busy network may not give in time.
+    async fn any_tip(&self, chain: &ChainName) -> Result<ProvenChain, Error> {
+        let ask = |at| self.chain_at_least(at, chain, 0);
+        let judge = |answer: Result<_, Error>| {
+            answer.as_ref().err().is_none_or(|no| no.code().is_some()).then_some(answer)
+        };
+        match self.quorum_query((1, self.some(ASKED)), self.silence(), ask, judge).await {
+            Some(Err(no)) if no.code() == Some(Code::UnknownChain) => {
+                self.current_chain(chain).await
+            }
+            answer => answer.unwrap_or_else(|| Err(self.denials().undecided())),
+        }
     }
 
     /// As [`Self::deliver`], also through changes of the validators, for a block whose parent is

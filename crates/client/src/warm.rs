@@ -158,7 +158,7 @@ async fn is_direct(health: Response) -> bool {
 /// It does not keep the client alive.
 async fn tend(shared: Weak<Shared>, chain: ChainName) {
     let mut refreshed = Instant::now();
-    while let Some(client) = shared.upgrade().map(|shared| Client(shared, Care::Thorough))
+    while let Some(client) = shared.upgrade().map(|shared| Client(shared, Care::Thorough, false))
         && client.begin_requests(&chain)
     {
         let config = client.0.config;

@@ -141,12 +141,21 @@ impl Gateway {
         let may_have_one = self.client.validator_set().epoch() > 1
             && block.chain == self.chain
             && (block.stage < Stage::Included || block.stage == Stage::Expired)
-            && (1..=self.ledger.borrow().final_number()).contains(&block.number);
-        if !may_have_one {
-            return Ok(None);
-        }
-        let proof = match self.due_proof(block.number).await {
-            Err(problem) if problem.code == Code::Expired => return Ok(None),
+            && block.number > 0;
+        let (is_due, is_own) = {
+            let ledger = self.ledger.borrow();
+            (block.number <= ledger.final_number(), ledger.knows(block.id))
+        };
+        let proof = match (may_have_one, is_due, is_own) {
+            (true, true, _) => self.due_proof(block.number).await,
+            // The ledger may be behind, as it is just after a start.
+            (true, false, false) => {
+                self.final_block(&self.chain, block.number, Duration::ZERO).await
+            }
+            _ => return Ok(None),
+        };
+        let proof = match proof {
+            Err(no) if matches!(no.code, Code::Expired | Code::NotFinal) => return Ok(None),
             proof => proof?,
         };
         let _turn = self.fetches.acquire().await;

@@ -13,6 +13,7 @@ pub mod logs;
 mod priority;
 mod process;
 mod replaced;
+mod retirement;
 mod seams;
 mod successor;
 pub mod tape;

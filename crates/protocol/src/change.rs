@@ -30,6 +30,7 @@ pub enum Change {
     Endorsement(Signed<Endorsement>),
     Signal(Signal),
     Arrival(Arrival),
+    Move(Signed<crate::Location>),
 }
 
 impl From<Change> for crate::Entry {

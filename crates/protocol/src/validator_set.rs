@@ -73,17 +73,37 @@ impl ValidatorSet {
     /// `soundness_bits` for R6. No genesis and no setting can give a real validator such a
     /// validator set.
     pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
-        Arc::new(Self {
+        let needs = Needs::new(self.thresholds().faulty(), soundness_bits);
+        let engine_keys = OnceLock::from(self.engine_keys().cloned());
+        Arc::new(Self { needs, engine_keys, ..self.copy() })
+    }
+
+    /// The same validators, of whom these have another address and URL. No hash covers those.
+    pub fn at(
+        &self,
+        places: impl Iterator<Item = (ValidatorIndex, (String, String))>,
+    ) -> Arc<Self> {
+        let mut copy = self.copy();
+        for (index, place) in places {
+            if let Some(member) = copy.genesis.validators.get_mut(usize::from(index)) {
+                (member.address, member.api) = place;
+            }
+        }
+        Arc::new(copy)
+    }
+
+    fn copy(&self) -> Self {
+        Self {
             genesis: self.genesis.clone(),
             lineage: self.lineage.clone(),
-            needs: Needs::new(self.thresholds().faulty(), soundness_bits),
+            needs: self.needs.clone(),
             identities: self.identities.clone(),
             voting: self.voting.clone(),
-            engine_keys: OnceLock::from(self.engine_keys().cloned()),
+            engine_keys: OnceLock::new(),
             good: Lately::new(),
             hashed: Lately::new(),
             ..*self
-        })
+        }
     }
 
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {

@@ -36,7 +36,7 @@ enum Step {
     /// Take your validator's endorsement back
     Withdraw(endorse::Withdraw),
     /// Show what is proposed, who is missing, and when the old validators may switch off
-    Status(Network),
+    Status(status::Status),
     /// Carry-over 1. The registrar: stop every chain of the old network at its tip. Stop the gateways first
     Seal(AsRegistrar),
     /// The registrar: call a carry-over off, and let the old network's chains go on
@@ -101,7 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
         Step::Join(args) => args.run(),
         Step::Withdraw(args) => args.run(),
-        Step::Status(network) => status::run(&network),
+        Step::Status(args) => status::run(&args),
         Step::Seal(args) => {
             let (chains, folder) = (args.run(Registrar::seal)?, args.folder.display());
             let text =

@@ -25,13 +25,13 @@ pub struct Args {
     api: Option<String>,
 }
 
-fn host_and_port(text: &str) -> Result<String, &'static str> {
+pub fn host_and_port(text: &str) -> Result<String, &'static str> {
     let parts = text.rsplit_once(':');
     let sound = parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
     sound.then(|| text.into()).ok_or("expected something like relay.example.org:7400")
 }
 
-fn url(text: &str) -> Result<String, &'static str> {
+pub fn url(text: &str) -> Result<String, &'static str> {
     let is_web = text.starts_with("https://") || text.starts_with("http://");
     let url = is_web.then(|| text.trim_end_matches('/').into());
     url.ok_or("expected something like https://relay.example.org:7480")

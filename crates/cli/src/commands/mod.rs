@@ -30,6 +30,7 @@ mod fetch;
 mod gateway;
 mod init;
 mod keygen;
+mod relocate;
 mod status;
 mod submit;
 mod validator;
@@ -58,4 +59,5 @@ commands! {
     Validator => validator,
     Doctor => doctor,
     Change => change,
+    Move => relocate,
 }

@@ -1,7 +1,7 @@
 use lattice_node::Config;
 use std::path::PathBuf;
 
-/// Run a validator until SIGTERM or SIGINT
+/// Run a validator until SIGTERM or SIGINT, or until its epoch has retired
 #[derive(clap::Args)]
 pub struct Args {
     /// Its TOML file. LATTICE_DATA, LATTICE_API and so on override what is in it, but for its genesis

@@ -6,6 +6,7 @@ mod changes;
 mod common;
 mod history;
 mod late;
+mod payments;
 mod site;
 
 use common::{Running, eventually, free_address};

@@ -12,7 +12,10 @@ use lattice_http::{
     Code, Problem,
     server::{Binary, Hint, Query, send},
 };
-use lattice_protocol::{BlockId, ChainName, Change, ChangeInfo, ValidatorIndex, encode};
+use lattice_protocol::{
+    BlockId, ChainName, Change, ChangeInfo, Digest, Location, Proposal, Signed, ValidatorIndex,
+    encode,
+};
 use lattice_relay::Rejection;
 use serde::Deserialize;
 use std::sync::Arc;
@@ -48,7 +51,7 @@ pub async fn change(
     Ok(Json(info))
 }
 
-/// Takes a validator's endorsement, a successor's signal, or an arrival.
+/// Takes a validator's endorsement or move, a successor's signal, or an arrival.
 #[utoipa::path(post, path = "/v1/change", request_body = Object,
     responses((status = 202, description = "It is on its way to the relay chain")))]
 pub async fn send_change(State(api): State<Arc<Api>>, body: Body) -> Result<StatusCode, Problem> {
@@ -142,4 +145,36 @@ pub async fn genesis(
     let light = || api.validator.validator_set().genesis().without_records().to_json().into();
     let json = send(&api.limits, api.clients_genesis.get_or_init(light).clone())?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+/// The hash of the last epoch's URLs, for as long as a block that is absent here may be there.
+#[utoipa::path(get, path = "/v1/change/earlier",
+    responses((status = 200, description = "Null once it has retired", body = Option<Digest>,
+        content_type = "application/json")))]
+pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
+    let follows = api.validator.validator_set().genesis().follows.as_ref();
+    let serving = follows.filter(|_| !api.predecessor.has_retired());
+    Json(serving.map(|follows| Proposal::hash_of(&follows.predecessor_apis)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct KnownMoves {
+    /// Answer at once, and with nothing unless the locations' numbers add up to more than this.
+    known: Option<u64>,
+}
+
+/// The signed location of each validator that has moved.
+#[utoipa::path(get, path = "/v1/change/locations", params(KnownMoves),
+    responses((status = 200, description = "By index", body = Vec<Object>)))]
+pub async fn locations(
+    State(api): State<Arc<Api>>,
+    Query(KnownMoves { known }): Query<KnownMoves>,
+) -> Result<Json<Vec<Signed<Location>>>, Problem> {
+    let state = match known {
+        Some(_) => api.validator.state(),
+        None => api.current_state(Hint::default()).await?,
+    };
+    let moves = state.locations().values().map(|it| u64::from(it.body.number)).sum();
+    Ok(Json(state.locations().values().filter(|_| Some(moves) > known).cloned().collect()))
 }

@@ -10,11 +10,12 @@ use lattice_files as files;
 use lattice_http::{Code, Problem};
 use lattice_protocol::{ChainName, Digest, Proof, ValidatorIndex, ValidatorSet};
 use lattice_relay::{ProvenOffence, State};
+use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -33,6 +34,15 @@ struct Kept {
 }
 
 impl Kept {
+    /// Nothing, if the file is missing or damaged.
+    async fn read(path: Option<PathBuf>, own: Arc<ValidatorSet>) -> Self {
+        let read = move || {
+            let kept: Self = serde_json::from_slice(&std::fs::read(path?).ok()?).ok()?;
+            kept.holds(&own).then_some(kept)
+        };
+        blocking(read).await.unwrap_or_default()
+    }
+
     fn holds(&self, validator_set: &ValidatorSet) -> bool {
         let mut offences = self.offences.iter().flatten();
         self.tips.values().all(|proof| proof.verify(validator_set).is_ok())
@@ -58,6 +68,44 @@ impl Heirlooms {
         let carried: Result<_, _> = carried.map(|it| serde_json::from_str(&it.evidence)).collect();
         carried.map_err(|error| Code::Internal.because(error))
     }
+
+    /// What the next epoch keeps of this one and those before, as its file would have it.
+    pub async fn bequest(validator: &Handle, data: &Path) -> Option<Vec<u8>> {
+        let (own, state) = (validator.validator_set(), validator.state());
+        let mut kept = Kept::read(Some(data.join(FILE)), own.clone()).await;
+        let carried = || Self::default().offences(own).unwrap_or_default();
+        let offences = own_offences(validator, &state).await.ok()?;
+        kept.offences.get_or_insert_with(carried).extend(offences);
+        for (name, number) in
+            Vec::from_iter(state.chains().map(|it| (&it.name, it.finalized.number)))
+        {
+            let proof = match validator.final_block(name, number).await {
+                Ok(known) => known.proof.map(|proof| own.linked(proof)),
+                Err(Missing::Expired | Missing::Unknown) => {
+                    own.opening().and_then(|it| it.chain(name)?.proof.clone())
+                }
+                Err(_) => return None,
+            };
+            kept.tips.extend(proof.map(|proof| (name.clone(), proof)));
+        }
+        serde_json::to_vec(&kept).ok()
+    }
+}
+
+/// The evidence against those whom this epoch has disabled.
+pub async fn own_offences(
+    validator: &Handle,
+    state: &State,
+) -> Result<Vec<ProvenOffence>, Missing> {
+    let mut all: Vec<ProvenOffence> = Vec::new();
+    for offence in state.offences().cloned().collect::<Vec<_>>() {
+        let proof = match all.last().filter(|last| last.offence.serial == offence.serial) {
+            Some(same) => same.proof.clone(),
+            None => validator.evidence(offence.serial).await?,
+        };
+        all.push(ProvenOffence { offence, proof: validator.validator_set().linked(proof) });
+    }
+    Ok(all)
 }
 
 /// The chains that have had no block since they arrived, each with its tip's number.
@@ -111,11 +159,7 @@ async fn gather(api: &Api, source: &Client, kept: &mut Kept) -> bool {
 /// Ends once all is on disk. A damaged file is fetched again.
 pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>, data: Option<PathBuf>) {
     let (path, peers) = (data.map(|data| data.join(FILE)), Client::new(own.clone()));
-    let file = path.clone();
-    let read = move || {
-        serde_json::from_slice(&std::fs::read(file?).ok()?).ok().filter(|it: &Kept| it.holds(&own))
-    };
-    let (mut kept, mut pause) = (blocking(read).await.unwrap_or_default(), PAUSE);
+    let (mut kept, mut pause) = (Kept::read(path.clone(), own).await, PAUSE);
     let mut written = serde_json::to_vec(&kept).ok();
     while let Some(api) = api.upgrade() {
         *api.predecessor.heirlooms.0.lock() = kept.clone();

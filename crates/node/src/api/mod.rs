@@ -19,6 +19,7 @@ mod records;
 mod stage_proof;
 mod waiting;
 
+pub(crate) use heirlooms::Heirlooms;
 pub use problems::declined;
 
 use axum::{
@@ -92,6 +93,8 @@ struct Api {
         change::opening,
         change::handover,
         change::barred,
+        change::earlier,
+        change::locations,
         change::genesis
     )
 )]
@@ -144,6 +147,8 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/change", get(change::change).post(change::send_change))
         .route("/v1/change/opening", get(change::opening))
         .route("/v1/change/barred", get(change::barred))
+        .route("/v1/change/earlier", get(change::earlier))
+        .route("/v1/change/locations", get(change::locations))
         .route("/v1/change/handover", get(change::handover))
         .route("/v1/change/genesis", get(change::genesis))
         .with_state(api.clone())

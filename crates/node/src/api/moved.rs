@@ -3,7 +3,10 @@
 //! A closed epoch looks healthy, but its tips and its denials go stale. A successor knows nothing of a
 //! chain that is away. The routes need know neither, since their answers pass through here.
 
-use super::Api;
+use super::{
+    Api,
+    predecessor::{REACH, Reach},
+};
 use axum::{
     body::{Body, to_bytes},
     extract::{Request, State},
@@ -96,11 +99,12 @@ pub async fn guard(
         return Err(away());
     }
     let own = format!("epoch={}", validator_set.epoch());
-    let is_meant = request.uri().query().is_some_and(|all| all.split('&').any(|it| it == own));
+    let query = request.uri().query().unwrap_or_default();
+    let (is_meant, reach) = (query.split('&').any(|it| it == own), Reach::of(query));
     let response = match life {
-        _ if is_meant => next.run(request).await,
+        _ if is_meant => REACH.scope(reach, next.run(request)).await,
         Life::Ends => until_closed(api, request, next).await?,
-        _ => if_lasting(&api, life, next.run(request).await).await?,
+        _ => if_lasting(&api, life, REACH.scope(reach, next.run(request)).await).await?,
     };
     let is_unknown = response.extensions().get() == Some(&Code::UnknownChain);
     Ok(if is_unknown && !is_settled { away().into_response() } else { response })

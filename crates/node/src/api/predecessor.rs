@@ -6,12 +6,8 @@
 
 use super::heirlooms::Heirlooms;
 use bytes::Bytes;
-use lattice_client::{Client, Error};
-use lattice_http::{
-    Code, Problem,
-    server::Permits,
-    wire::{BlockStatus, Stage},
-};
+use lattice_client::{Client, Error, past};
+use lattice_http::{Code, Problem, server::Permits, wire::BlockStatus};
 use lattice_protocol::{BlockId, ChainName, Proof, ValidatorSet};
 use lattice_relay::State;
 use std::{sync::Arc, time::Duration};
@@ -31,8 +27,42 @@ pub struct Predecessor {
     bundles: Permits,
 }
 
-fn is_absent(problem: &Problem) -> bool {
-    matches!(problem.code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
+/// How far a request has the earlier epochs asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// Until there is an answer or a denial.
+    Thorough,
+    /// The caller only polls, mostly for a block that is yet to come. One old validator is asked.
+    Glance,
+    /// The caller asks them itself.
+    Alone,
+}
+
+tokio::task_local! {
+    pub static REACH: Reach;
+}
+
+impl Reach {
+    pub fn of(query: &str) -> Self {
+        let has = |pair: &str| query.split('&').any(|it| it == pair);
+        let waits = query.contains("wait_ms=") && !has("wait_ms=0");
+        match () {
+            () if has("alone=true") => Self::Alone,
+            () if has("hint=true") && waits => Self::Glance,
+            () => Self::Thorough,
+        }
+    }
+
+    fn now() -> Self {
+        REACH.try_with(|reach| *reach).unwrap_or(Self::Thorough)
+    }
+}
+
+/// With a wait, so that this validator too asks only one of its own predecessor's.
+async fn glance(old: &Client, id: BlockId) -> Result<Proof, Error> {
+    let anyone = rand::random_range(old.validator_set().thresholds().indices());
+    let proof = old.ruling_at(anyone, id, Duration::from_millis(1)).await;
+    proof.map_err(|no| Code::Unavailable.because(no).into())
 }
 
 /// Each read takes this epoch's `own` answer, and replaces it only if that finds nothing.
@@ -55,20 +85,21 @@ impl Predecessor {
         if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(BlockStatus::ruled(&proof));
         }
-        let status = self.ask(own.clone(), |old| old.block(id)).await?;
-        match own.code {
-            _ if status.stage >= Stage::Included => Ok(status),
-            Code::Expired => Err(own),
-            // What backers did for it in the old epoch counts for nothing in this one.
-            _ => Ok(BlockStatus::new(&status.header, Stage::Received)),
+        if Reach::now() == Reach::Glance {
+            return Ok(BlockStatus::ruled(&self.ruling(id, own).await?));
         }
+        let status = self.ask(own.clone(), |old| old.block(id)).await?;
+        past::inherited(own, status)
     }
 
     pub async fn ruling(&self, id: BlockId, own: Problem) -> Result<Proof, Problem> {
         if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(proof);
         }
-        self.ask(own, |old| old.ruling(id)).await
+        match Reach::now() {
+            Reach::Glance => self.ask(own, |old| glance(old, id)).await,
+            _ => self.ask(own, |old| old.ruling(id)).await,
+        }
     }
 
     pub async fn final_block(
@@ -118,21 +149,13 @@ impl Predecessor {
         own: Problem,
         read: impl FnOnce(&'a Client) -> F,
     ) -> Result<T, Problem> {
-        let Some(client) = self.client.as_ref().filter(|_| is_absent(&own) && !self.has_retired())
-        else {
+        let is_open = past::is_absent(own.code) && Reach::now() != Reach::Alone;
+        let Some(client) = self.client.as_ref().filter(|_| is_open && !self.has_retired()) else {
             return Err(own);
         };
         // Boxed, or every read of every network would carry the room for a client's survey.
         let answer = permits.take(1)?.hold(timeout(time, Box::pin(read(client)))).await?;
-        match answer.map(|answer| answer.map_err(Problem::from)) {
-            Ok(Ok(found)) => Ok(found),
-            Ok(Err(no)) if is_absent(&no) || no.code == Code::NotFinal => {
-                let says_more = matches!(no.code, Code::Expired | Code::NotFinal | Code::NoRecord);
-                Err(if says_more && own.code != Code::Expired { no } else { own })
-            }
-            _ => Err(Code::Unavailable.because(
-                "the block may be from the last epoch, and too few of its validators answer",
-            )),
-        }
+        let answer = answer.unwrap_or_else(|late| Err(Error::Unreachable(late.to_string())));
+        answer.map_err(|error| past::denial(own, error.into()))
     }
 }

@@ -89,7 +89,7 @@ pub async fn validators(
     let all = members.map(|(index, member)| ValidatorInfo {
         index,
         identity: member.identity,
-        api: member.api.clone(),
+        api: state.locations().get(&index).map_or(&member.api, |place| &place.body.api).clone(),
         live: index == validator.index() || validator.consensus().seems_live(index),
         disabled: state.is_disabled(index),
     });
@@ -180,22 +180,9 @@ pub async fn offences(
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
     let (state, permit) = (api.current_state(hint).await?, api.limits.streams.take(1)?);
-    let mut all: Vec<ProvenOffence> = Vec::new();
-    for offence in state.offences().cloned().collect::<Vec<_>>() {
-        let proof = match all.last().filter(|last| last.offence.serial == offence.serial) {
-            Some(same) => same.proof.clone(),
-            None => permit
-                .hold(api.validator.evidence(offence.serial))
-                .await?
-                .map_err(problems::missing)?,
-        };
-        all.push(ProvenOffence { offence, proof: api.validator.validator_set().linked(proof) });
-    }
-    let inherited = api.predecessor.heirlooms.offences(api.validator.validator_set())?;
-    all.splice(
-        ..0,
-        inherited.into_iter().map(|it| ProvenOffence { offence: it.offence, proof: it.proof }),
-    );
+    let own = permit.hold(super::heirlooms::own_offences(&api.validator, &state)).await?;
+    let mut all = api.predecessor.heirlooms.offences(api.validator.validator_set())?;
+    all.extend(own.map_err(problems::missing)?);
     large(&api, json(&all))
 }
 

@@ -41,7 +41,7 @@ pub fn reach(calls: &Calls, validator_set: &ValidatorSet) -> Finding {
         reached < quorum,
     );
     let advice =
-        "check the firewall and the route; if validators have moved, change the genesis file";
+        "check the firewall and the route; validators that have moved must run `lattice move`";
     Finding::new("peers", grade, found, advice)
 }
 

@@ -6,6 +6,7 @@
 mod adoption;
 mod arrival;
 mod closing;
+mod locations;
 mod record;
 #[cfg(feature = "testing")]
 mod testing;
@@ -20,8 +21,8 @@ use arrival::Arrivals;
 use borsh::{BorshDeserialize, BorshSerialize};
 use closing::Closed;
 use lattice_protocol::{
-    ChainName, ChainUpdate, Change, ChangeInfo, Digest, Params, PhaseInfo, ValidatorIndex,
-    ValidatorSet,
+    ChainName, ChainUpdate, Change, ChangeInfo, Digest, Location, Params, PhaseInfo, Signed,
+    ValidatorIndex, ValidatorSet,
 };
 use std::collections::BTreeMap;
 
@@ -65,18 +66,21 @@ pub(crate) struct Changes {
     phase: Phase,
     /// Only in an epoch to which chains are handed over.
     arrivals: Option<Arrivals>,
+    locations: Shared<BTreeMap<ValidatorIndex, Signed<Location>>>,
 }
 
 impl Default for Changes {
     fn default() -> Self {
-        Self { endorsements: Shared::default(), phase: Phase::Open(0), arrivals: None }
+        let (endorsements, locations) = Default::default();
+        Self { endorsements, phase: Phase::Open(0), arrivals: None, locations }
     }
 }
 
 impl Commit for Changes {
     fn commit(&self, out: &mut Vec<u8>) {
-        let Self { endorsements, phase, arrivals } = self;
+        let Self { endorsements, phase, arrivals, locations } = self;
         endorsements.commit(out);
+        locations.commit(out);
         match phase {
             Phase::Open(from_ms) => write(out, &(0_u8, from_ms)),
             Phase::Adopted(adoption) => write(out, &(1_u8, adoption.hash())),
@@ -86,7 +90,7 @@ impl Commit for Changes {
     }
 }
 
-/// Orders a pool: signals first, then arrivals, then endorsements, of which liars have no end.
+/// Orders a pool: signals first, then arrivals, then what liars can make many of.
 pub(crate) fn key(change: &Change) -> u64 {
     match change {
         Change::Signal(signal) => signal.beacon.height.min(1),
@@ -95,6 +99,7 @@ pub(crate) fn key(change: &Change) -> u64 {
             2 + (Digest::of("name", &first).number() >> 2)
         }
         Change::Endorsement(signed) => 1 << 63 | u64::from(signed.body.validator),
+        Change::Move(signed) => 3 << 62 | u64::from(signed.body.validator),
     }
 }
 
@@ -108,6 +113,7 @@ impl State {
             Change::Endorsement(signed) => self.vet_endorsement(validator_set, &signed.body),
             Change::Signal(signal) => self.vet_signal(signal).map(drop),
             Change::Arrival(arrival) => self.vet_arrival(arrival),
+            Change::Move(signed) => self.vet_move(validator_set, &signed.body),
         }
     }
 
@@ -165,6 +171,7 @@ impl Draft<'_> {
             Change::Endorsement(signed) => self.endorse(signed),
             Change::Signal(signal) => self.signal(signal),
             Change::Arrival(arrival) => self.arrive(arrival),
+            Change::Move(location) => self.move_to(location),
         }
     }
 

@@ -499,3 +499,37 @@ fn a_network_that_was_carried_over_can_be_followed() {
     let proof = final_block(&mut third, 0);
     assert_eq!((proof.links.len(), proof.verify(&first)), (2, Ok(proof.header.id())));
 }
+
+#[test]
+fn only_a_validators_own_newer_and_plain_place_counts_also_in_a_closed_epoch() {
+    use lattice_protocol::{Location, MAX_MOVES, Signed};
+    let mut net = network(4, 1);
+    let place = |number, address: &str, api: &str| Location {
+        validator: 1,
+        number,
+        address: address.into(),
+        api: api.into(),
+    };
+    let signed = |net: &Net, signer, place| {
+        Entry::from(Change::Move(Signed::new(&net.validator_set, &net.identity(signer), place)))
+    };
+    let first = signed(&net, 1, place(1, "[::1]:7400", "https://a.example/relay"));
+    net.step(std::slice::from_ref(&first));
+    let next = net.close(&plus(&net, 0));
+    let second = place(2, "b.example:1", "http://b.example:2");
+    let forged = Rejection::Signature(BadSignature("location"));
+    assert_eq!(rejection(&net, signed(&net, 2, second.clone())), forged);
+    assert_eq!(rejection(&next, first.clone()), forged);
+    net.step(&[signed(&net, 1, second.clone())]);
+    assert_eq!(rejection(&net, first), Rejection::Duplicate);
+    let long = format!("http://{}", "a".repeat(256));
+    let urls =
+        ["http://a/v1/chains/c/blocks?", "http://a#", "http://u@a", "ftp://a", "http://", &long];
+    let flawed = ["a", ":1", "a:70000", "a\n:1"].map(|address| place(3, address, "http://a"));
+    let flawed = flawed.into_iter().chain(urls.map(|url| place(3, "a:1", url)));
+    for place in flawed.chain([place(MAX_MOVES + 1, "a:1", "http://a")]) {
+        assert!(matches!(rejection(&net, signed(&net, 1, place)), Rejection::OutOfRange(_)));
+    }
+    survives_a_snapshot(&mut net);
+    assert_eq!(Vec::from_iter(net.state.locations().values().map(|it| &it.body)), [&second]);
+}

@@ -1,10 +1,21 @@
 //! How far a change of validators has come, in the given epoch and in each that has followed it.
 
 use crate::{network::Network, output::waiting};
+use anyhow::Context;
 use lattice_client::Client;
 use lattice_node::words::{describe_change, may_switch_off};
 use lattice_protocol::{ChangeInfo, PhaseInfo};
 use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    network: Network,
+    /// Write the newest epoch's genesis for clients, verified. An older one finds the network only until
+    /// its validators retire
+    #[arg(long, value_name = "FILE")]
+    save: Option<std::path::PathBuf>,
+}
 
 /// Equal to another if only their clocks differ. The times that are printed are one validator's word.
 struct Report {
@@ -34,7 +45,7 @@ impl PartialEq for Report {
     }
 }
 
-pub fn run(network: &Network) -> anyhow::Result<()> {
+pub fn run(Status { network, save }: &Status) -> anyhow::Result<()> {
     let (output, mut next) = (network.output(), Some(Client::new(network.validator_set()?)));
     tokio::runtime::Runtime::new()?.block_on(async {
         while let Some(client) = next {
@@ -51,6 +62,11 @@ pub fn run(network: &Network) -> anyhow::Result<()> {
             output.print(&json, describe_change(validator_set, &report.info)?.trim_end())?;
             let is_closed = matches!(report.info.phase, PhaseInfo::Closed { .. });
             next = if is_closed { client.successor().await? } else { None };
+            if let Some(path) = save.as_ref().filter(|_| next.is_none()) {
+                let json = client.located().await.genesis().without_records().to_json();
+                lattice_files::create(path, json.as_bytes(), lattice_files::PUBLIC)
+                    .with_context(|| format!("cannot create {}", path.display()))?;
+            }
         }
         Ok(())
     })

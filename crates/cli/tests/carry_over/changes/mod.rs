@@ -1,5 +1,6 @@
 //! `docs/changing-validators.md`, followed with real processes while a chain makes blocks.
 
+mod retirement;
 mod team;
 
 use crate::{
@@ -140,7 +141,7 @@ fn expect_no_stale_answer(site: &Site, id: &str) {
 }
 
 #[test]
-#[ignore = "long, and it fails now and then by open bug 504"]
+#[ignore = "slow"]
 fn a_fifth_validator_joins_a_lost_key_is_replaced_and_one_leaves_while_a_chain_goes_on() {
     let site = &Site::new();
     let mut running = network(site, Params::default().retention_ms);

@@ -1,0 +1,69 @@
+//! `docs/operating.md` has the procedure.
+
+use super::keygen::{host_and_port, url};
+use crate::{output::waiting, secrets};
+use anyhow::{bail, ensure};
+use lattice_client::Client;
+use lattice_node::{Config, Identity, read_genesis};
+use lattice_protocol::{Change, Location, Signed};
+use lattice_relay::Rejection;
+use std::{path::PathBuf, time::Duration};
+
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Tell the network your validator's new addresses. Validators and clients follow by themselves
+#[derive(clap::Args)]
+pub struct Args {
+    /// The validator's configuration. It need not be running
+    #[arg(long, value_name = "FILE", env = "LATTICE_CONFIG")]
+    config: PathBuf,
+    /// Where other validators will reach it
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    validator: String,
+    /// Where clients will reach its API
+    #[arg(long, value_name = "URL", value_parser = url)]
+    api: String,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = Config::load(&args.config)?;
+    let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
+    let has_tls = |api: &String| api.starts_with("https://");
+    ensure!(
+        !has_tls(&args.api) || identity.validator_set.genesis().apis().iter().any(has_tls),
+        "no URL of the genesis has HTTPS, so clients load no certificates; that takes a change of \
+         the validators"
+    );
+    let wish =
+        Location { validator: identity.me, number: 1, address: args.validator, api: args.api };
+    let filing = waiting(|| "waiting for the relay chain".into(), file(&identity, wish));
+    let Location { validator, address, api, .. } =
+        tokio::runtime::Runtime::new()?.block_on(filing)?;
+    println!("validator {validator} is now called at {address} and {api}");
+    Ok(())
+}
+
+/// Goes on, through any outage, until a third and one show the location.
+async fn file(identity: &Identity, mut wish: Location) -> anyhow::Result<Location> {
+    let client = Client::new(identity.validator_set.clone());
+    let ask = async |at| {
+        let all: Vec<Signed<Location>> = client.get(at, "/v1/change/locations").await?;
+        Ok(all.into_iter().map(|it| it.body).find(|it| it.validator == identity.me))
+    };
+    loop {
+        if let Some(what) = wish.flaw() {
+            bail!(Rejection::OutOfRange(what));
+        }
+        if let Ok(last) = client.agreed(client.certain(), ask).await {
+            wish.number = last.as_ref().map_or(0, |last| last.number);
+            if last.as_ref() == Some(&wish) {
+                return Ok(wish);
+            }
+            wish.number += 1;
+            let key = identity.keys.seed.identity();
+            let signed = Signed::new(&identity.validator_set, &key, wish.clone());
+            let _ = client.send_change(&Change::Move(signed)).await;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}

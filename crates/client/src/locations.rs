@@ -1,0 +1,77 @@
+//! Finding the validators that have moved since the genesis. Each signs its own location, so any other can
+//! pass that on.
+
+use crate::{
+    Client, blocking,
+    remote::{carry, parse, read},
+    resolver::Resolver,
+};
+use futures::{StreamExt, stream};
+use lattice_protocol::{Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
+use reqwest::{Method, Url};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout};
+
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 3;
+const MOST_BYTES: usize = MAX_VALIDATORS << 10;
+
+#[derive(Default)]
+pub(crate) struct Locations {
+    pub known: BTreeMap<ValidatorIndex, Location>,
+    asked: Option<Instant>,
+}
+
+impl Client {
+    /// A validator does not answer, and may have moved.
+    pub(crate) fn look_for_movers(&self) {
+        let asked = &mut self.0.locations.lock().asked;
+        if asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN) {
+            *asked = Some(Instant::now());
+            let client = self.clone();
+            tokio::spawn(async move { client.learn_locations().await });
+        }
+    }
+
+    /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
+    pub async fn learn_locations(&self) {
+        let known: u64 =
+            self.0.locations.lock().known.values().map(|it| u64::from(it.number)).sum();
+        let path = &format!("/v1/change/locations?known={known}");
+        let ask = |at| async move {
+            let answer = carry(&self.0.reads, self.request(Method::GET, at, path)).await.ok()?;
+            parse::<Vec<Signed<Location>>>(&read(answer, MOST_BYTES).await.ok()?).ok()
+        };
+        let answers = stream::iter(self.some(usize::MAX)).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let mut answers = answers.filter_map(std::future::ready);
+        let Ok(Some(all)) = timeout(ASK_AGAIN, answers.next()).await else { return };
+        if !all.is_empty() {
+            let client = self.clone();
+            blocking(move || client.note_locations(all)).await;
+        }
+    }
+
+    fn note_locations(&self, all: Vec<Signed<Location>>) {
+        let is_new = |known: &BTreeMap<_, Location>, new: &Location| {
+            known.get(&new.validator).is_none_or(|old| old.number < new.number)
+        };
+        let new = all.into_iter().filter(|it| is_new(&self.0.locations.lock().known, &it.body));
+        let is_genuine = |it: &Signed<Location>| {
+            it.body.flaw().is_none() && it.check(self.validator_set()).is_ok()
+        };
+        for Signed { body, .. } in new.take_while(is_genuine) {
+            Url::parse(&body.api).iter().for_each(Resolver::expect);
+            let known = &mut self.0.locations.lock().known;
+            if is_new(known, &body) {
+                known.insert(body.validator, body);
+            }
+        }
+    }
+
+    /// The same validators, each at the newest location that a quick look finds.
+    pub async fn located(&self) -> Arc<ValidatorSet> {
+        self.learn_locations().await;
+        let known = self.0.locations.lock().known.clone().into_iter();
+        self.validator_set().at(known.map(|(index, it)| (index, (it.address, it.api))))
+    }
+}

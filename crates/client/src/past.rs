@@ -1,0 +1,118 @@
+//! Reads of blocks that may be from an earlier epoch (R17).
+//!
+//! A denial takes a third and one of each epoch that still serves. If each of them asked the epoch before,
+//! the requests would multiply with every epoch. So the client asks each in turn, for its own blocks alone.
+
+use crate::{Client, Code, Error, Problem, wire::BlockStatus, wire::Stage};
+use lattice_protocol::{Digest, Genesis, Proposal};
+
+/// What a client knows of the epoch before its own.
+#[derive(Clone, Default)]
+pub(crate) enum Earlier {
+    #[default]
+    Unasked,
+    Serving(Client),
+    Retired,
+}
+
+/// Whether an epoch that answers so leaves the question to those before it.
+pub fn is_absent(code: Code) -> bool {
+    matches!(code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
+}
+
+/// The answer when a `later` epoch has no such block, and the `earlier` one has not given it either.
+pub fn denial(later: Problem, earlier: Problem) -> Problem {
+    match earlier.code {
+        Code::Expired | Code::NotFinal | Code::NoRecord if later.code != Code::Expired => earlier,
+        Code::InvalidBlock => earlier,
+        Code::Expired | Code::NotFinal | Code::NoRecord | Code::UnknownBlock => later,
+        _ => Code::Unavailable.because(
+            "the block may be from an earlier epoch, and too few of its validators answer",
+        ),
+    }
+}
+
+/// The status that an earlier epoch gives, as a `later` one that has no such block must give it.
+pub fn inherited(later: Problem, status: BlockStatus) -> Result<BlockStatus, Problem> {
+    match later.code {
+        _ if status.stage >= Stage::Included => Ok(status),
+        Code::Expired => Err(later),
+        // What backers did for it in the old epoch counts for nothing in a later one.
+        _ => Ok(BlockStatus::new(&status.header, Stage::Received)),
+    }
+}
+
+impl Client {
+    /// Runs `read` in this epoch, and then in each before it for as long as the block is absent.
+    /// `adapt` is given what an earlier one finds, with the later ones' denial.
+    pub(crate) async fn in_any_epoch<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(Self) -> F,
+        adapt: fn(Problem, T) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        let (mut epoch, mut later) = (self.clone(), None::<Problem>);
+        loop {
+            let is_first = epoch.validator_set().epoch() == 1;
+            let no = match (read(Self(epoch.0.clone(), self.1, !is_first)).await, later) {
+                (Err(Error::Problem(no)), None) => no,
+                (answer, None) => return answer,
+                (Ok(found), Some(later)) => return Ok(adapt(later, found)?),
+                (Err(error), Some(later)) => match denial(later.clone(), error.into()) {
+                    no if no.code.is_passing() && self.has_retired(&epoch).await => {
+                        return Err(later.into());
+                    }
+                    no => no,
+                },
+            };
+            let earlier =
+                if is_absent(no.code) && !is_first { epoch.earlier().await? } else { None };
+            let Some(earlier) = earlier else { return Err(no.into()) };
+            (epoch, later) = (earlier, Some(no));
+        }
+    }
+
+    /// A client of the epoch before, while that serves.
+    async fn earlier(&self) -> Result<Option<Self>, Error> {
+        if matches!(*self.0.earlier.lock(), Earlier::Unasked) {
+            self.ask_about_earlier().await?;
+        }
+        Ok(self.serving_earlier())
+    }
+
+    fn serving_earlier(&self) -> Option<Self> {
+        if let Earlier::Serving(it) = &*self.0.earlier.lock() { Some(it.clone()) } else { None }
+    }
+
+    /// Asks the successor of `silent`, which is an epoch before this one.
+    async fn has_retired(&self, silent: &Self) -> bool {
+        let epoch = silent.validator_set().epoch() + 1;
+        let mut all = std::iter::successors(Some(self.clone()), Self::serving_earlier);
+        let Some(heir) = all.find(|it| it.validator_set().epoch() == epoch) else { return true };
+        heir.ask_about_earlier().await.is_ok() && heir.serving_earlier().is_none()
+    }
+
+    async fn ask_about_earlier(&self) -> Result<(), Error> {
+        let ask = |at| self.get::<Option<Digest>>(at, "/v1/change/earlier");
+        let hash = self.agreed(self.certain(), ask).await?;
+        let earlier = match hash.zip(self.validator_set().predecessor()) {
+            None => Earlier::Retired,
+            Some(_) if self.serving_earlier().is_some() => return Ok(()),
+            Some((_, keys)) if self.validator_set().genesis().follows.is_some() => {
+                Earlier::Serving(Self::of_past(keys))
+            }
+            // Only the newest genesis is at hand, and that has the URLs of one epoch before it.
+            Some((hash, keys)) => {
+                let ask = async |at| {
+                    let follows = self.get::<Genesis>(at, "/v1/change/genesis").await?.follows;
+                    let apis = follows.map(|follows| follows.predecessor_apis);
+                    let apis = apis.filter(|apis| Proposal::hash_of(apis) == hash);
+                    apis.ok_or_else(|| Error::lie("those are not the last epoch's URLs"))
+                };
+                let places = self.first(ask).await?.into_iter().map(|api| (String::new(), api));
+                Earlier::Serving(Self::of_past(keys.at((0..).zip(places))))
+            }
+        };
+        *self.0.earlier.lock() = earlier;
+        Ok(())
+    }
+}

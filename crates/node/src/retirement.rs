@@ -1,0 +1,56 @@
+//! R17: a validator whose epoch has served its time ends by itself, and frees its disk.
+//!
+//! All that it owed has expired by then. What never expires has been fetched by the next epoch, and is
+//! also left in one small file, in case it has not.
+
+use crate::{api::Heirlooms, data::DataDir, words::may_switch_off};
+use lattice_client::blocking;
+use lattice_files as files;
+use lattice_validator::Handle;
+use std::{path::Path, time::Duration};
+use tokio::time::sleep;
+
+/// Nothing else in a directory with this file counts.
+const RETIRED: &str = "retired.json";
+const PAUSE: Duration = Duration::from_secs(1);
+/// A validator that is behind needs a quorum to learn that it may end. So all stay for an hour more.
+const LINGER_SHARE: u64 = 24;
+const LEAST_LINGER_MS: u64 = 60_000;
+
+/// Returns once the validator may stop for good.
+pub(crate) async fn wait(validator: &Handle, data: &Path) {
+    let validator_set = validator.validator_set();
+    let is_due = || {
+        let state = validator.state();
+        state.moved_to().is_some()
+            && may_switch_off(validator_set, &state.change_info(validator_set))
+    };
+    let json = loop {
+        if is_due()
+            && let Some(json) = Heirlooms::bequest(validator, data).await
+        {
+            break json;
+        }
+        sleep(PAUSE).await;
+    };
+    let linger_ms = (validator_set.params().retention_ms / LINGER_SHARE).max(LEAST_LINGER_MS);
+    sleep(Duration::from_millis(linger_ms)).await;
+    loop {
+        let (path, json) = (data.join(RETIRED), json.clone());
+        match blocking(move || files::replace(&path, &json, files::PUBLIC)).await {
+            Ok(()) => return,
+            Err(error) => tracing::warn!(%error, "cannot write {RETIRED}"),
+        }
+        sleep(60 * PAUSE).await;
+    }
+}
+
+/// Empties the directory if its epoch has retired, and says whether it has.
+pub(crate) fn finish(directory: &DataDir, data: &Path) -> std::io::Result<bool> {
+    let has_retired = data.join(RETIRED).try_exists()?;
+    if has_retired {
+        directory.clear_but(RETIRED)?;
+        tracing::info!("the epoch of {} has retired, and its data is deleted", data.display());
+    }
+    Ok(has_retired)
+}

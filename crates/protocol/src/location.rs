@@ -1,0 +1,66 @@
+//! A validator's signed word on where it is, which relocations that of the genesis.
+
+use crate::{ByValidator, Statement, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// In one epoch. Each makes everybody look a name up, and remember it.
+pub const MAX_MOVES: u16 = 100;
+const MOST_BYTES: usize = 255;
+
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    BorshSchema,
+    Serialize,
+    Deserialize,
+)]
+pub struct Location {
+    pub validator: ValidatorIndex,
+    /// It must be above that of the validator's last, so that nobody can replay an old one.
+    pub number: u16,
+    /// `host:port` for other validators.
+    pub address: String,
+    /// The URL of its HTTP API.
+    pub api: String,
+}
+
+impl Location {
+    /// What about it is out of range, if anything.
+    ///
+    /// Nobody reviews a location, and clients post bundles to it. A URL with a query or a fragment would
+    /// swallow the route that they append, and so could aim a gateway's hand-ins at that gateway itself.
+    pub fn flaw(&self) -> Option<&'static str> {
+        let is_plain = |text: &str, marks: &[u8]| {
+            (1..=MOST_BYTES).contains(&text.len())
+                && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || marks.contains(&byte))
+        };
+        let host = self.address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+        let url = ["http://", "https://"].iter().find_map(|scheme| self.api.strip_prefix(scheme));
+        if !(1..=MAX_MOVES).contains(&self.number) {
+            Some("the number of a validator's moves in one epoch")
+        } else if host.is_none_or(|(host, _)| host.is_empty())
+            || !is_plain(&self.address, b".-_:[]")
+        {
+            Some("the address, which must be a plain host:port of up to 255 bytes,")
+        } else if !url.is_some_and(|rest| is_plain(rest, b".-_:[]/~") && !rest.starts_with('/')) {
+            Some("the URL, which must be a plain one of HTTP or HTTPS without a query,")
+        } else {
+            None
+        }
+    }
+}
+
+impl Statement for Location {
+    const KIND: &'static str = "location";
+}
+
+impl ByValidator for Location {
+    fn validator(&self) -> ValidatorIndex {
+        self.validator
+    }
+}
