@@ -72,7 +72,7 @@ impl Producer {
     }
 
     /// The same producer in the next epoch, once its chain is there.
-    pub(super) async fn arrival(&self) -> Self {
+    pub(super) async fn arrival(self) -> Self {
         let next = self.site.next.subscribe().wait_for(Option::is_some).await.map(|it| it.clone());
         let next = next.ok().flatten().expect("the site has the sender");
         while next.checker.state().chain(&self.chain.name).is_none() {

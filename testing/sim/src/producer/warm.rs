@@ -10,7 +10,7 @@ use lattice_client::Config;
 use lattice_net::now_ms;
 use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// One byte in HTTP's chunked encoding.
 const KEEP_ALIVE_BYTES: usize = 6;

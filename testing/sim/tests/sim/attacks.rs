@@ -11,7 +11,7 @@ use lattice_validator::wire::Message;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
-const COLLUDING: [Behaviour; 3] = [BackInvalid, BadEncoding, ApproveBlindly];
+pub const COLLUDING: [Behaviour; 3] = [BackInvalid, BadEncoding, ApproveBlindly];
 
 /// The first third of the validators, rounded down, are liars.
 fn with_liars(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
@@ -20,7 +20,7 @@ fn with_liars(validators: ValidatorIndex, behaviours: &[Behaviour]) -> Setup {
 }
 
 /// Holds back every packet with such an entry, even inside a leader's proposal.
-fn hold_back(world: &World, unwelcome: impl Fn(&Entry) -> bool + Send + 'static) {
+pub fn hold_back(world: &World, unwelcome: impl Fn(&Entry) -> bool + Send + 'static) {
     let entries = |packet: &Packet| match ConsensusMessage::decode(&packet.bytes)? {
         ConsensusMessage::Entries(entries) => Some(entries),
         ConsensusMessage::Block(block) => Some(decode::<RelayBlock>(&block).ok()?.entries),

@@ -12,6 +12,7 @@ mod distant_catch_up;
 mod draw;
 mod durability;
 mod early_expiry;
+mod epochs;
 mod evictions;
 mod experiments;
 mod floods;

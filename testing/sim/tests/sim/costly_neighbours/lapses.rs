@@ -248,3 +248,19 @@ fn restarts_and_wipes_neither_prevent_a_lapse_nor_end_a_trial() {
     })
     .unwrap();
 }
+
+#[test]
+fn a_costly_chain_at_a_closing_holds_up_only_itself_and_moves_after_its_trial() {
+    simulate(&setup(10, &[BackInvalid]), async |world| {
+        let slow = plant(world, &[(None, SLOW_MS)]).await.remove(0);
+        world.produce();
+        world.agree(lattice_sim::Change::to(0..11));
+        expect_lapse(world, &slow).await;
+        world.require(!world.has_changed(), "a chain on trial stays");
+        world.expect("it moves", 600_000, World::has_changed).await;
+        lattice_sim::calm(world).await;
+        let waits_ms = world.journeys().into_iter().map(|it| it.wait_ms(0, world.now_ms()));
+        world.require(waits_ms.max() < Some(6000), "the honest chain is not held up");
+    })
+    .unwrap();
+}
