@@ -24,9 +24,12 @@
 //! A heavy block is final sooner if it is checked in [`Part`]s, on several cores at once.
 //!
 //! Take hashes and signatures from [`crypto`], which validators compute natively, for less fuel.
+//! [`mail`] has messages between chains, and the time.
 
 #![no_std]
 #![warn(missing_docs)]
+
+extern crate alloc;
 
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
@@ -34,6 +37,7 @@ pub mod guest;
 
 #[cfg_attr(not(target_arch = "wasm32"), path = "native.rs")]
 pub mod crypto;
+pub mod mail;
 
 /// A chain's own commitment to its state.
 pub type Head = [u8; 32];

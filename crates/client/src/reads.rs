@@ -65,6 +65,11 @@ impl Client {
         }
     }
 
+    /// Verified against its id.
+    pub async fn header_of(&self, id: BlockId) -> Result<Header, Error> {
+        Ok(self.header(id).await?.1)
+    }
+
     /// The header of a block whose chunks are held, verified against its id. Validators that cannot
     /// rule out a forgotten ruling give no status, but they do give this.
     pub async fn held_header(&self, id: BlockId) -> Result<Header, Error> {

@@ -1,8 +1,8 @@
 //! Running a chain's rules on the client's own machine.
 
-use crate::Work;
+use crate::{Code, Problem, Work};
 use bytes::Bytes;
-use lattice_executor::{Fault, Invalid, Limits, Outcome, Program, Refused};
+use lattice_executor::{Fault, Invalid, Limits, Mail, Outcome, Program, Refused, mail::Outbox};
 use lattice_protocol::{Digest, Head, PartCount, Rules, RunTime};
 use lattice_sandbox::{Run, Sandbox, Spent};
 use parking_lot::Mutex;
@@ -50,6 +50,16 @@ pub enum RunError {
     TooSlow { took_ms: u64, declared_ms: u32, allowed_ms: u32 },
 }
 
+impl From<RunError> for Problem {
+    fn from(why: RunError) -> Self {
+        match why {
+            RunError::Invalid(_) => Code::InvalidBlock.because(why),
+            RunError::TooSlow { .. } => Code::TooSlow.because(why),
+            RunError::Fault(_) => Code::Unavailable.because(why),
+        }
+    }
+}
+
 /// Runs rules as validators do: in the program's [`Sandbox`], or without one in this process.
 #[derive(Default)]
 pub struct Runner {
@@ -79,13 +89,23 @@ impl Runner {
         rules: &Rules,
         parent_head: Head,
         bundle: Bytes,
-        (work, allowed_ms): (Work, u32),
+        time: (Work, u32),
     ) -> Result<Ran, RunError> {
+        Self::within(time, bundle.len(), || {
+            self.run_timed(rules, parent_head, bundle.clone(), time.0.parts)
+        })
+    }
+
+    pub(crate) fn within<T>(
+        (work, allowed_ms): (Work, u32),
+        bundle_bytes: usize,
+        run: impl Fn() -> Result<(T, Duration), RunError>,
+    ) -> Result<T, RunError> {
         let declared_ms = work.cpu_ms.unwrap_or(u32::MAX).min(allowed_ms);
         let limit_ms =
-            RunTime::new(declared_ms, bundle.len() as u32, work.parts).backing_limit_ms();
+            RunTime::new(declared_ms, bundle_bytes as u32, work.parts).backing_limit_ms();
         let attempt = || {
-            let (ran, took) = self.run_timed(rules, parent_head, bundle.clone(), work.parts)?;
+            let (ran, took) = run()?;
             let took_ms = took.as_millis() as u64;
             let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms };
             (took_ms <= limit_ms).then_some(ran).ok_or(too_slow)
@@ -110,21 +130,38 @@ impl Runner {
         bundle: Bytes,
         parts: PartCount,
     ) -> Result<(Ran, Duration), RunError> {
+        self.execute(rules, parent_head, bundle, parts, None).map(|(ran, took, _)| (ran, took))
+    }
+
+    pub(crate) fn execute(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        bundle: Bytes,
+        parts: PartCount,
+        mail: Option<Mail>,
+    ) -> Result<(Ran, Duration, Outbox), RunError> {
         let (parts, confined) = (parts.get(), sandbox_rules(rules));
         let (outcome, spent) = if let Some(sandbox) = Sandbox::own() {
-            let mut run = sandbox.start_parts(&confined, parent_head.0, &bundle, parts);
+            let mut run = match mail {
+                Some(mail) => sandbox.start_with_mail(confined, parent_head.0, bundle, mail),
+                None => sandbox.start_parts(&confined, parent_head.0, &bundle, parts),
+            };
             (run.finish(parts.into()), run.runs().map(Run::spent).sum())
         } else {
             let program = self.program(rules, confined.limits).map_err(Fault::new);
-            let outcome = program.and_then(|program| {
-                program.start_parts(parent_head.0, &bundle, parts).finish(parts.into())
+            let outcome = program.and_then(|program| match mail {
+                Some(mail) => program.start_with_mail(parent_head.0, bundle, mail).finish(1),
+                None => program.start_parts(parent_head.0, &bundle, parts).finish(parts.into()),
             });
             (outcome, Spent::default())
         };
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
-            Outcome::Head { head, fuel_used } => {
-                Ok((Ran { head: Head(head), fuel: fuel_used }, spent.counted))
-            }
+            Outcome::Head { head, fuel_used, outbox } => Ok((
+                Ran { head: Head(head), fuel: fuel_used },
+                spent.counted,
+                *outbox.unwrap_or_default(),
+            )),
             Outcome::Invalid(why @ (Invalid::OutOfFuel | Invalid::Memory)) if parts > 1 => {
                 Err(RunError::Invalid(format!("{why}, of which each part has 1/{parts}")))
             }

@@ -85,7 +85,7 @@ fn anchor(wasm: &[u8]) -> Result<InstancePre<Option<Memory>>> {
     for function in &HOST_FUNCTIONS {
         let work = |mut call: Call<'_>, a, b, c, d| -> Result<u32> {
             let memory = call.data().expect("it has an instance").data_mut(&mut call);
-            Ok(function.call(memory, &mut { i64::MAX }, [a, b, c, d])?)
+            Ok(function.call(memory, &mut { i64::MAX }, None, [a, b, c, d])?)
         };
         let (three, name) = (move |call: Call<'_>, a, b, c| work(call, a, b, c, 0), function.name);
         match function.arity {
@@ -131,7 +131,7 @@ fn compare(sandbox: &Sandbox, folder: &Path, (name, program): (&str, &str)) -> R
         .start(rules.clone(), parent, bundle.into())
         .finish()
     {
-        Ok(Outcome::Head { head: ours, fuel_used }) if ours[..] == head => fuel = fuel_used,
+        Ok(Outcome::Head { head: ours, fuel_used, .. }) if ours[..] == head => fuel = fuel_used,
         other => panic!("{name}: {other:?}"),
     };
     let rules = Rules { hash: lattice_executor::crypto::blake3(name.as_bytes()), ..rules };

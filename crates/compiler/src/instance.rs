@@ -6,6 +6,7 @@ use lattice_executor::{
         FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop,
         VALIDATE_PART,
     },
+    mail::Desk,
 };
 use wasmtime::{
     Caller, Error, Global, InstancePre, Linker, Memory, Module, ResourceLimiter, Result, Store,
@@ -20,6 +21,7 @@ pub(crate) struct Host {
     granted_bytes: usize,
     /// The memory and the fuel.
     exports: Option<(Memory, Global)>,
+    desk: Option<Desk>,
 }
 
 pub(crate) fn link(module: &Module) -> Result<InstancePre<Host>> {
@@ -34,6 +36,7 @@ pub(crate) fn link(module: &Module) -> Result<InstancePre<Host>> {
         }
         match function.arity {
             (2, 0) => link!(a b, drop),
+            (2, 1) => link!(a b, u32::cast_signed),
             (3, 0) => link!(a b c, drop),
             (3, 1) => link!(a b c, u32::cast_signed),
             (4, 1) => link!(a b c d, u32::cast_signed),
@@ -47,7 +50,8 @@ fn call_host(function: &HostFunction, mut caller: Caller<'_, Host>, given: &[u32
     let (memory, counter) = caller.data().exports.expect(EXPORTED);
     let mut fuel = counter.get(&mut caller).unwrap_i64();
     let arguments = std::array::from_fn(|at| given.get(at).copied().unwrap_or(0));
-    let result = function.call(memory.data_mut(&mut caller), &mut fuel, arguments);
+    let (memory, host) = memory.data_and_store_mut(&mut caller);
+    let result = function.call(memory, &mut fuel, host.desk.as_mut(), arguments);
     counter.set(caller, Val::I64(fuel))?;
     Ok(result?)
 }
@@ -59,7 +63,8 @@ pub(crate) struct Native {
 
 impl Native {
     pub fn new(linked: &InstancePre<Host>, limits: Limits) -> Result<Self, Stop> {
-        let host = Host { growth: Growth::new(limits), granted_bytes: 0, exports: None };
+        let host =
+            Host { growth: Growth::new(limits), granted_bytes: 0, exports: None, desk: None };
         let mut store = Store::new(linked.module().engine(), host);
         store.limiter(|host| host);
         let instance = linked.instantiate(&mut store);
@@ -116,6 +121,10 @@ impl Instance for Native {
 
     fn growth(&self) -> &Growth {
         &self.store.data().growth
+    }
+
+    fn desk(&mut self) -> &mut Option<Desk> {
+        &mut self.store.data_mut().desk
     }
 }
 

@@ -39,6 +39,7 @@ impl Slices for Compiled<'_> {
                 bundle: &mut &b"bundle"[..],
                 bundle_bytes: 6,
                 part,
+                mail: None,
             })
         };
         let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES);

@@ -155,6 +155,7 @@ async fn serve(folder: &Folder, founding: &Founding, fleet: &Fleet) -> Result<()
             token: None,
             force_block: None,
             archive: None,
+            senders: lattice_gateway::Senders::All,
         };
         tasks.spawn(async {
             lattice_gateway::serve(config, listener).await.context("a gateway failed")

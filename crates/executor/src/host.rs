@@ -1,5 +1,10 @@
 //! The functions that a module may import. Each is paid for before it does any work.
 
+mod mail;
+
+pub use mail::uses_mail;
+
+use crate::mail::Desk;
 use crate::prices::{self, HostPrice};
 use crate::{Invalid, Trap, crypto};
 
@@ -21,7 +26,7 @@ pub struct HostFunction {
 }
 
 /// All of them. `chains/README.md` describes each.
-pub static HOST_FUNCTIONS: [HostFunction; 6] = [
+pub static HOST_FUNCTIONS: [HostFunction; 10] = [
     HostFunction {
         name: "blake3",
         arity: (3, 0),
@@ -40,6 +45,10 @@ pub static HOST_FUNCTIONS: [HostFunction; 6] = [
     HostFunction { name: "ed25519_verify", arity: (4, 1), work: ed25519_verify },
     HostFunction { name: "secp256k1_recover", arity: (3, 1), work: secp256k1_recover },
     HostFunction { name: "reject", arity: (2, 0), work: reject },
+    mail::SEND,
+    mail::RECEIVE,
+    mail::NOW,
+    mail::SKIP,
 ];
 
 impl HostFunction {
@@ -51,15 +60,17 @@ impl HostFunction {
         &self,
         memory: &mut [u8],
         fuel: &mut i64,
+        desk: Option<&mut Desk>,
         arguments: [u32; 4],
     ) -> Result<u32, Invalid> {
-        (self.work)(&mut Call { memory, fuel }, arguments)
+        (self.work)(&mut Call { memory, fuel, desk }, arguments)
     }
 }
 
 struct Call<'a> {
     memory: &'a mut [u8],
     fuel: &'a mut i64,
+    desk: Option<&'a mut Desk>,
 }
 
 impl Call<'_> {

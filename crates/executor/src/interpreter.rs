@@ -15,6 +15,7 @@ use wasmi::{
 use crate::engine::{
     FUEL, Growth, HOST_FUNCTIONS, HOST_MODULE, HostFunction, Instance, START, Stop, VALIDATE_PART,
 };
+use crate::mail::Desk;
 use crate::meter::MOST_FRAMES;
 use crate::{Fault, Invalid, Limits, Trap, prices};
 
@@ -39,6 +40,7 @@ struct Host {
     growth: Growth,
     /// The memory and the fuel. A host function that is itself an export has no caller to ask.
     exports: Option<(Memory, Global)>,
+    desk: Option<Desk>,
 }
 
 pub(crate) struct Interpreted {
@@ -49,8 +51,10 @@ pub(crate) struct Interpreted {
 
 impl Interpreted {
     pub fn new(module: &Module, limits: Limits, slice: u64) -> Result<Self, Stop> {
-        let mut store =
-            Store::new(module.engine(), Host { growth: Growth::new(limits), exports: None });
+        let mut store = Store::new(
+            module.engine(),
+            Host { growth: Growth::new(limits), exports: None, desk: None },
+        );
         store.limiter(|host| &mut host.growth);
         store.set_fuel(slice)?;
         let mut linker = Linker::new(module.engine());
@@ -131,6 +135,10 @@ impl Instance for Interpreted {
     fn growth(&self) -> &Growth {
         &self.store.data().growth
     }
+
+    fn desk(&mut self) -> &mut Option<Desk> {
+        &mut self.store.data_mut().desk
+    }
 }
 
 const EXPORTED: &str = "a rewritten module exports it";
@@ -143,7 +151,8 @@ fn call_host(
     let (memory, counter) = caller.data().exports.expect(EXPORTED);
     let mut fuel = counter.get(&caller).i64().expect(EXPORTED);
     let arguments = std::array::from_fn(|at| given.get(at).and_then(Val::i32).unwrap_or(0) as u32);
-    let result = function.call(memory.data_mut(&mut caller), &mut fuel, arguments);
+    let (memory, host) = memory.data_and_store_mut(&mut caller);
+    let result = function.call(memory, &mut fuel, host.desk.as_mut(), arguments);
     counter.set(caller, Val::I64(fuel))?;
     result.map_err(Error::host)
 }

@@ -7,7 +7,7 @@
 //! A module is rewritten to count its own fuel and stack, so any [`engine`] can run it. This crate
 //! has the reference, an interpreter, whose time and memory are bounded for all that is admitted.
 //!
-//! A module may import the functions of [`crypto`], and exports:
+//! A module may import the functions of [`crypto`] and [`mail`], and exports:
 //!
 //! | export | meaning |
 //! |---|---|
@@ -48,8 +48,10 @@ pub mod toy;
 
 pub use admit::{Refused, admit, fits, initial_memory, to_binary};
 pub use caps::{MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_MODULE_BYTES};
+pub use engine::Mail;
 pub use guard::{guarded, is_guarded};
-pub use lattice_rules_sdk::crypto;
+pub use host::uses_mail;
+pub use lattice_rules_sdk::{crypto, mail};
 pub use outcome::{Fault, Invalid, Outcome, Trap};
 pub use parts::{Part, Parts, Slices};
 pub use program::{Program, RUN_OVERHEAD_BYTES, Run, SLICE_FUEL};

@@ -1,5 +1,6 @@
 //! The two kinds of ending: a verdict on the block, or a fault of this machine.
 
+use crate::mail::{Misuse, Outbox};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// What the rules made of a bundle. It is the same on every machine.
@@ -11,6 +12,8 @@ pub enum Outcome {
         head: [u8; 32],
         /// The least fuel limit under which this block is valid.
         fuel_used: u64,
+        /// What they have sent and skipped, if the block has mail.
+        outbox: Option<Box<Outbox>>,
     },
     /// The rules refused the bundle, or broke a limit.
     Invalid(Invalid),
@@ -40,6 +43,9 @@ pub enum Invalid {
     /// The block has several parts, and the module has no function for one.
     #[error("the block is in parts, but the rules export no `validate_part` of five `i32`")]
     NoParts,
+    /// The module's use of mail does not fit the block.
+    #[error(transparent)]
+    Mail(#[from] Misuse),
 }
 
 /// The kinds of trap that all engines tell apart alike.

@@ -45,6 +45,11 @@ impl<R: Slices> Parts<R> {
         Self((0..count).map(|index| (start(Part { index, count }), None)).collect())
     }
 
+    /// Of a block in one piece.
+    pub fn whole(run: R) -> Self {
+        Self(vec![(run, None)])
+    }
+
     /// Those that have ended too.
     pub fn runs(&self) -> impl Iterator<Item = &R> {
         self.0.iter().map(|(run, _)| run)
@@ -93,9 +98,10 @@ impl<R: Slices> Parts<R> {
         }
         let mut whole = (None, 0);
         for (_, ending) in &self.0 {
-            let Some(Ok(Outcome::Head { head, fuel_used })) = *ending else { return None };
-            whole = (Some(head), whole.1.max(fuel_used));
+            let Some(Ok(Outcome::Head { head, fuel_used, outbox })) = ending else { return None };
+            whole = (Some((*head, outbox.clone())), whole.1.max(*fuel_used));
         }
-        Some(Ok(Outcome::Head { head: whole.0?, fuel_used: whole.1 * self.0.len() as u64 }))
+        let (head, outbox) = whole.0?;
+        Some(Ok(Outcome::Head { head, fuel_used: whole.1 * self.0.len() as u64, outbox }))
     }
 }

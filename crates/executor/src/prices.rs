@@ -21,6 +21,7 @@ pub(crate) const SHA256: HostPrice = HostPrice { call: 300, byte: 2 };
 pub(crate) const KECCAK256: HostPrice = HostPrice { call: 400, byte: 2 };
 pub(crate) const ED25519_VERIFY: HostPrice = HostPrice { call: 30_000, byte: 2 };
 pub(crate) const SECP256K1_RECOVER: HostPrice = HostPrice { call: 30_000, byte: 0 };
+pub(crate) const MAIL: HostPrice = HostPrice { call: 1000, byte: 1 };
 
 /// What a load that [can hold up another](crate::chase) costs beyond an ordinary one.
 pub(crate) const CHASED_LOAD: u64 = 44;

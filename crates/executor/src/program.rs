@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 
 use crate::engine::{self, Block};
 use crate::interpreter::{self, Interpreted};
-use crate::{Fault, Limits, Outcome, Part, Parts, Refused, Slices, admit};
+use crate::{Fault, Limits, Mail, Outcome, Part, Parts, Refused, Slices, admit};
 
 /// The interpreter's steps in one [`Run::step`]. A step is about one fuel.
 pub const SLICE_FUEL: u64 = 10_000_000;
@@ -44,18 +44,32 @@ impl Program {
 
     /// As [`Program::start`], with slices of another size. The outcome does not depend on it.
     pub fn start_sliced(&self, parent_head: [u8; 32], bundle: Bytes, slice: u64) -> Run {
-        self.start_part(parent_head, bundle, Part::WHOLE, slice)
+        self.start_part(parent_head, bundle, Part::WHOLE, None, slice)
     }
 
     /// As [`Program::start`], for a block of one or more parts.
     pub fn start_parts(&self, parent_head: [u8; 32], bundle: &Bytes, count: u8) -> Parts<Run> {
-        Parts::new(count, |part| self.start_part(parent_head, bundle.clone(), part, SLICE_FUEL))
+        Parts::new(count, |part| {
+            self.start_part(parent_head, bundle.clone(), part, None, SLICE_FUEL)
+        })
     }
 
-    fn start_part(&self, parent_head: [u8; 32], bundle: Bytes, part: Part, slice: u64) -> Run {
+    /// The same for a block with mail, which has one part.
+    pub fn start_with_mail(&self, parent_head: [u8; 32], body: Bytes, mail: Mail) -> Parts<Run> {
+        Parts::whole(self.start_part(parent_head, body, Part::WHOLE, Some(mail), SLICE_FUEL))
+    }
+
+    fn start_part(
+        &self,
+        parent_head: [u8; 32],
+        bundle: Bytes,
+        part: Part,
+        mail: Option<Mail>,
+        slice: u64,
+    ) -> Run {
         let Self { module, limits } = self.clone();
         let block =
-            Block { parent_head, bundle_bytes: bundle.len(), bundle: bundle.reader(), part };
+            Block { parent_head, bundle_bytes: bundle.len(), bundle: bundle.reader(), part, mail };
         Run(State::Running(Box::pin(async move {
             engine::judge(|share| Interpreted::new(&module, share, slice), limits, block).await
         })))

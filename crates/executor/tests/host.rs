@@ -34,7 +34,7 @@ fn run(body: &str, bundle: &[u8], limits: Limits) -> Outcome {
 
 fn head_and_fuel(body: &str, bundle: &[u8]) -> ([u8; 32], u64) {
     match run(body, bundle, LIMITS) {
-        Outcome::Head { head, fuel_used } => (head, fuel_used),
+        Outcome::Head { head, fuel_used, .. } => (head, fuel_used),
         invalid => panic!("{invalid:?}"),
     }
 }
@@ -159,5 +159,5 @@ fn a_host_function_may_itself_be_the_rules() {
         (memory (export "memory") 1) (func (export "alloc") (param i32) (result i32) i32.const 0))"#;
     let program = Program::prepare(&to_binary(text.as_bytes()).unwrap(), LIMITS).unwrap();
     let outcome = program.run([1; 32], "".into());
-    assert_eq!(outcome, Ok(Outcome::Head { head: [0; 32], fuel_used: 30_004 }));
+    assert_eq!(outcome, Ok(Outcome::Head { head: [0; 32], fuel_used: 30_004, outbox: None }));
 }

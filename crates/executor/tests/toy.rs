@@ -21,7 +21,7 @@ fn the_module_matches_its_native_twin_within_the_promised_fuel() {
                 let bundle = bundle(len, rounds);
                 let expected = toy::head(variant, [9; 32], &bundle);
                 let outcome = program.run([9; 32], bundle.into()).unwrap();
-                let Outcome::Head { head, fuel_used } = outcome else { panic!("{outcome:?}") };
+                let Outcome::Head { head, fuel_used, .. } = outcome else { panic!("{outcome:?}") };
                 assert_eq!(head, expected, "{len} bytes");
                 assert!(fuel_used <= toy::fuel_for(rounds, len), "{len} bytes took {fuel_used}");
                 assert!(len < 4 || fuel_used + 2_000 > toy::fuel_for(rounds, len) / 10 * 6);

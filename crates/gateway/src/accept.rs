@@ -6,7 +6,7 @@ use super::{
     parents::{doubt, leads_elsewhere},
 };
 use bytes::Bytes;
-use lattice_client::{Draft, RunError, Work, blocking, describes};
+use lattice_client::{Draft, Work, blocking, describes};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -19,7 +19,7 @@ use std::{
 use tokio::time::timeout;
 
 /// How long a post waits for a doubt about its parent to be settled.
-const DOUBT_TIME: Duration = Duration::from_secs(5);
+pub(super) const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
@@ -59,7 +59,7 @@ fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
 
 impl Gateway {
     /// That the chain is unknown is said only on the network's present word.
-    async fn terms(&self) -> Result<ChainInfo, Problem> {
+    pub(super) async fn terms(&self) -> Result<ChainInfo, Problem> {
         if self.ledger.borrow().terms.is_err()
             && let Ok(Err(error)) =
                 timeout(DENIAL_TIME, self.client.polling().certain_chain(&self.chain)).await
@@ -239,14 +239,21 @@ impl Gateway {
         if blocking(move || header.parent == parent.id && post.repeats(&validator_set, &header))
             .await
         {
+            self.restore_mail(&child, &bundle).await?;
             return self.keep(terms, &child.header, bundle).await.map(|()| child);
         }
+        let same = if crate::mail::has_body_of(&child.header, bundle).await {
+            ", with the same body"
+        } else {
+            ""
+        };
         let BlockStatus { number, id, stage, .. } = child;
         // The post may repeat the rival.
         if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
             return Err(doubt());
         }
-        let taken = format!("that would fork the chain: its block {number} is {id}, now {stage}");
+        let taken =
+            format!("that would fork the chain: its block {number} is {id}, now {stage}{same}");
         Err(Code::WrongParent.because(taken))
     }
 
@@ -314,32 +321,28 @@ impl Gateway {
         if let Some(draft) = prepared.filter(fits) {
             return Ok(draft.built_from(terms));
         }
+        let (opened, mail) = self.open_post(terms, parent, &bundle, work).await?.unzip();
         let head = match head {
             Some(head) => head,
             None => {
                 let rules = self.rules_soon(number, hash).await?;
                 let time = (work, terms.allowance.reservation.cpu_ms);
                 let (client, bundle) = (self.client.clone(), bundle.clone());
-                match blocking(move || {
-                    client.runner().run_within(&rules, parent.head, bundle, time)
-                })
-                .await
-                {
-                    Ok(ran) => ran.head,
-                    Err(why @ RunError::Invalid(_)) => return Err(Code::InvalidBlock.because(why)),
-                    Err(why @ RunError::TooSlow { .. }) => return Err(Code::TooSlow.because(why)),
-                    Err(why @ RunError::Fault(_)) => return Err(Code::Unavailable.because(why)),
-                }
+                let run = blocking(move || match opened {
+                    Some(opened) => {
+                        client.runner().run_opened_within(&rules, parent.head, &opened, time)
+                    }
+                    None => client.runner().run_within(&rules, parent.head, bundle, time),
+                });
+                run.await?.head
             }
         };
         let (validator_set, key, chain) =
             (self.client.validator_set().clone(), self.key.clone(), self.chain.clone());
         let sign = move || {
-            Draft::new(&validator_set, &key, chain, parent, hash, head, bundle).with_work(
-                &validator_set,
-                &key,
-                work,
-            )
+            Draft::new(&validator_set, &key, chain, parent, hash, head, bundle)
+                .with_work(&validator_set, &key, work)
+                .with_mail(&validator_set, &key, mail)
         };
         Ok(blocking(sign).await.built_from(terms))
     }

@@ -42,6 +42,7 @@ impl Gateway {
                     ledger.counts.finalized += 1;
                 });
                 self.start_deliveries(None);
+                self.keep_mail(&proof, &draft.bundle).await;
                 self.insist(header, |disk, header| disk.finalize(header)).await;
             }
             Err(why) => self.bury(&header, why).await,
@@ -171,7 +172,7 @@ impl Gateway {
     }
 
     /// Disk work that nothing can go on without. A full disk may be freed, so it is tried again.
-    async fn insist<A: Clone + Send + 'static, T: Send + 'static>(
+    pub(super) async fn insist<A: Clone + Send + 'static, T: Send + 'static>(
         &self,
         argument: A,
         work: fn(&super::Disk, &A) -> Result<T, DiskError>,

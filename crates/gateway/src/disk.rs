@@ -242,13 +242,13 @@ impl Disk {
         self.remove(&self.path("dead", header))
     }
 
-    fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+    pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
         self.is_in_place()?;
         let sealed = [bytes, checksum(bytes).as_bytes()].concat();
         lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
     }
 
-    fn remove(&self, path: &Path) -> Result<(), DiskError> {
+    pub fn remove(&self, path: &Path) -> Result<(), DiskError> {
         self.is_in_place()?;
         match fs::remove_file(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(path)(error)),
@@ -325,7 +325,7 @@ fn checksum(bytes: &[u8]) -> String {
 }
 
 /// What was written, unless it is damaged.
-fn unsealed(file: &[u8]) -> Option<&[u8]> {
+pub(super) fn unsealed(file: &[u8]) -> Option<&[u8]> {
     let (bytes, sum) = file.split_at(file.len().checked_sub(checksum(&[]).len())?);
     (sum == checksum(bytes).as_bytes()).then_some(bytes)
 }

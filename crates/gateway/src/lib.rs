@@ -14,6 +14,7 @@ mod founding;
 mod freshness;
 mod health;
 mod ledger;
+mod mail;
 mod metrics;
 mod parents;
 mod proofs;
@@ -27,6 +28,7 @@ mod rules;
 
 pub use disk::DiskError;
 pub use founding::found;
+pub use mail::Senders;
 
 use archive::Archive;
 use disk::Disk;
@@ -64,6 +66,8 @@ pub struct Config {
     /// The folder in which the chain's final bundles and proofs are kept for good.
     // `lattice gateway --archive` says what it gains, why it is off and when to turn it on.
     pub archive: Option<PathBuf>,
+    /// The chains whose letters it fetches and keeps.
+    pub senders: Senders,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +86,7 @@ struct Gateway {
     chain: ChainName,
     key: SigningKey,
     disk: Arc<Disk>,
+    office: Arc<mail::Office>,
     room: server::metrics::DiskMetrics,
     ledger: watch::Sender<Ledger>,
     /// Readers reach the network only through this.
@@ -121,7 +126,8 @@ pub fn serve_through(
 }
 
 async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
-    let Config { validator_set, chain, producer, data, token, force_block, archive } = config;
+    let Config { validator_set, chain, producer, data, token, force_block, archive, senders } =
+        config;
     let (address, token) = (door.listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
@@ -135,6 +141,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
     let folders = (folder, archive.transpose()?);
     let gateway = open(client, chain, SigningKey::new(&producer), folders, None).await?;
+    gateway.open_office(&data, senders).await?;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");
     tokio::select! {
@@ -191,6 +198,7 @@ async fn open(
         chain,
         key,
         disk: Arc::new(disk),
+        office: earlier.map(|it| it.office.clone()).unwrap_or_default(),
         room: server::metrics::DiskMetrics::watch(folder),
         ledger: watch::Sender::new(Ledger::resume(found, validator_set.params())),
         turn: earlier.map(|it| it.turn.clone()).unwrap_or_default(),
@@ -207,6 +215,7 @@ async fn open(
 async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
     tokio::select! {
         never = gateway.follow(force_block) => match never {},
+        never = gateway.tend_mail() => match never {},
         never = gateway.recover() => match never {},
         never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},
@@ -217,12 +226,16 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
     }
 }
 
+fn modify<V, T>(watched: &watch::Sender<V>, change: impl FnOnce(&mut V) -> T) -> T {
+    let mut result = None;
+    watched.send_modify(|value| result = Some(change(value)));
+    result.expect("the closure has run")
+}
+
 impl Gateway {
     /// Changes the ledger, and wakes those who wait on it.
     fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
-        let mut result = None;
-        self.ledger.send_modify(|ledger| result = Some(change(ledger)));
-        result.expect("the closure has run")
+        modify(&self.ledger, change)
     }
 
     /// Waits until the ledger passes `test`, or for `limit`. Returns whether it does.

@@ -120,9 +120,8 @@ impl Gateway {
             bundle => bundle?,
         };
         let rules = self.client.rules(&self.chain, header.number, header.rules).await?;
-        let (client, input, start) = (self.client.clone(), bundle.clone(), header.parent_head);
-        let parts = header.parts;
-        match blocking(move || client.runner().run_parts(&rules, start, input, parts)).await {
+        let (client, input, own) = (self.client.clone(), bundle.clone(), header.clone());
+        match blocking(move || client.run_block(&rules, &own, input)).await {
             Ok(ran) if ran.head == header.head => {
                 let chain_updates =
                     self.ledger.borrow().terms.as_ref().ok().map(ChainInfo::chain_updates);

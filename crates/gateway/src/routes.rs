@@ -1,4 +1,4 @@
-//! The gateway's one route of its own, and its guard.
+//! The route that takes blocks, and the gateway's guard.
 
 use super::{
     Gateway,
@@ -49,12 +49,13 @@ struct Document;
 
 pub(super) fn router(gateway: &Arc<Gateway>, token: Option<String>) -> Router {
     let mut document = Document::openapi();
+    document.merge(crate::mail::Document::openapi());
     if token.is_some() {
         let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         document.components.get_or_insert_default().add_security_scheme("token", scheme);
         document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
     }
-    let own = Router::new().route("/v1/chains/{name}/blocks", post(post_block));
+    let own = crate::mail::routes().route("/v1/chains/{name}/blocks", post(post_block));
     let token = token.map(|token| blake3::hash(token.as_bytes()));
     Site { reads: Arc::new(Newest(gateway.clone())), limits: gateway.limits.clone() }
         .router(own.with_state(gateway.clone()), document)
@@ -133,11 +134,7 @@ async fn post_block(
     Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Result<(StatusCode, Json<BlockStatus>), Problem> {
-    if name != gateway.chain {
-        let why = format!("this gateway hands in blocks of {}, not of {name}", gateway.chain);
-        return Err(Code::UnknownChain.because(why));
-    }
-    let gateway = gateway.newest();
+    let gateway = gateway.serving(&name)?;
     let unread = |problem| gateway.unread(problem, options.parent.map(|id| gateway.twin_of(id)));
     let waiting = gateway.limits.waits.take(1).map_err(unread)?;
     // The post has passed the guard, so connections that have not must not cut it off.
@@ -199,6 +196,14 @@ async fn post_block(
 }
 
 impl Gateway {
+    /// The newest gateway, if this is its chain's name.
+    pub(super) fn serving(self: &Arc<Self>, name: &ChainName) -> Result<Arc<Self>, Problem> {
+        let other = || format!("this gateway hands in blocks of {}, not of {name}", self.chain);
+        (*name == self.chain)
+            .then(|| self.newest())
+            .ok_or_else(|| Code::UnknownChain.because(other()))
+    }
+
     /// A start or a recovery that the poster has just seen should not cost it a 503.
     pub(super) async fn catch_up(&self) {
         self.until(START_TIME, |ledger| ledger.terms.is_ok()).await;

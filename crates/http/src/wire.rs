@@ -208,6 +208,16 @@ impl BlockStatus {
     }
 }
 
+/// The number of the newest final block of each chain that has a mailbox.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Mailboxes(pub std::collections::BTreeMap<ChainName, u64>);
+
+impl Mailboxes {
+    pub fn digest(&self) -> Digest {
+        Digest::of("mailboxes", &self.0)
+    }
+}
+
 /// One validator's word that it has helped to finalize no later tips or terms of a chain than these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Voucher {

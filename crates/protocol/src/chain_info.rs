@@ -1,19 +1,41 @@
 //! A chain's tips and terms, as clients see them.
 
 use crate::{Allowance, ChainName, Digest, Header, Limits, PublicKey, Tip, ValidatorIndex};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// Rules, and the first block that must name them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct RulesInfo {
     pub from_number: u64,
     pub hash: Digest,
     pub limits: Limits,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct OutgoingInfo {
     pub rules: RulesInfo,
     /// The last block that may name them.
@@ -21,7 +43,9 @@ pub struct OutgoingInfo {
 }
 
 /// A chain as the relay chain has it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct ChainInfo {
     pub name: ChainName,
     /// Its newest final block. Number 0 is the parent of its first.
@@ -59,7 +83,18 @@ pub struct ChainInfo {
 }
 
 /// A module that is being uploaded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct UploadInfo {
     pub module: Digest,
     pub module_bytes: u32,

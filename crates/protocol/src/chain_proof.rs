@@ -4,11 +4,14 @@
 use crate::{
     ChainInfo, Digest, FinalityCertificate, ProofError, ReaderWitness, ValidatorSet, merkle::climb,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The way from one chain to [`RelayHeader::state`](crate::RelayHeader::state).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
 pub struct StateWitness {
     /// The hash of all that the relay chain keeps of this chain.
     pub chain: Digest,

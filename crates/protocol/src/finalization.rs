@@ -38,21 +38,40 @@ pub struct Finalization(#[serde(with = "hex_blob")] pub Bytes);
 impl Finalization {
     /// Whether a quorum finalized the relay header with this digest.
     pub fn finalizes(&self, validator_set: &ValidatorSet, digest: &Digest) -> bool {
-        validator_set.remembering(&validator_set.message("finalization", &(digest, self)), || {
-            let parts = self.split(validator_set).zip(validator_set.engine_keys());
-            let Some(((proposal, certificate), keys)) = parts else { return false };
-            let namespace = [&validator_set.namespace()[..], b"_FINALIZE"].concat();
-            let scheme = multisig::Scheme::verifier(&namespace, keys.clone());
-            // Checking one multi-signature draws no random numbers.
-            let mut unused = ChaCha20Rng::from_seed(digest.0);
-            proposal.payload == digest.0
-                && scheme.verify_certificate::<_, blake3::Digest>(
-                    &mut unused,
-                    proposal,
-                    &certificate,
-                    &Sequential,
-                )
-        })
+        let subject = self.subject(validator_set, digest);
+        validator_set.remembering(&subject, || self.is_signed(validator_set, digest))
+    }
+
+    /// The same, for one that a letter brings.
+    pub(crate) fn finalizes_in_letter(
+        &self,
+        validator_set: &ValidatorSet,
+        digest: &Digest,
+    ) -> bool {
+        let (subject, good) = (self.subject(validator_set, digest), &validator_set.good_in_letters);
+        let is_known = good.get(&subject).is_some() || validator_set.recalls(&subject);
+        is_known
+            || self.is_signed(validator_set, digest).then(|| good.insert(subject, ())).is_some()
+    }
+
+    fn subject(&self, validator_set: &ValidatorSet, digest: &Digest) -> Digest {
+        validator_set.message("finalization", &(digest, self))
+    }
+
+    fn is_signed(&self, validator_set: &ValidatorSet, digest: &Digest) -> bool {
+        let parts = self.split(validator_set).zip(validator_set.engine_keys());
+        let Some(((proposal, certificate), keys)) = parts else { return false };
+        let namespace = [&validator_set.namespace()[..], b"_FINALIZE"].concat();
+        let scheme = multisig::Scheme::verifier(&namespace, keys.clone());
+        // Checking one multi-signature draws no random numbers.
+        let mut unused = ChaCha20Rng::from_seed(digest.0);
+        proposal.payload == digest.0
+            && scheme.verify_certificate::<_, blake3::Digest>(
+                &mut unused,
+                proposal,
+                &certificate,
+                &Sequential,
+            )
     }
 
     fn split(&self, validator_set: &ValidatorSet) -> Option<(Proposal, Certificate<MinSig>)> {

@@ -147,6 +147,12 @@ impl Header {
         self.mail.as_ref().map(|mail| mail.mailbox)
     }
 
+    /// Whether one may be the other, prepared again. Their parents may be twins.
+    pub fn has_body_of(&self, other: &Self) -> bool {
+        let place = |it: &Self| Some((it.number, it.parent_head, it.mail.as_ref()?.body));
+        self.mail.is_some() && place(self) == place(other)
+    }
+
     pub fn tip(&self) -> Tip {
         Tip { number: self.number, id: self.id(), head: self.head }
     }

@@ -75,6 +75,12 @@ pub struct Mail {
     pub to: Vec<ChainTag>,
 }
 
+impl Mail {
+    pub fn hash_of(body: &[u8]) -> Digest {
+        Digest::of("body", body)
+    }
+}
+
 /// Reads any list or map, unless it has too many items.
 pub fn read_at_most<const MOST: usize, R: Read, T: BorshDeserialize>(
     reader: &mut R,

@@ -136,12 +136,24 @@ pub struct FinalityCertificate {
 impl FinalityCertificate {
     /// The header that it makes final.
     pub fn verify(&self, validator_set: &ValidatorSet) -> Result<&RelayHeader, ProofError> {
+        self.verify_by(|last| self.finalization.finalizes(validator_set, last))
+    }
+
+    /// The same, without pushing any of the relay chain's signatures out of memory.
+    pub fn verify_in_letter(
+        &self,
+        validator_set: &ValidatorSet,
+    ) -> Result<&RelayHeader, ProofError> {
+        self.verify_by(|last| self.finalization.finalizes_in_letter(validator_set, last))
+    }
+
+    fn verify_by(&self, is_final: impl Fn(&Digest) -> bool) -> Result<&RelayHeader, ProofError> {
         let ends = self.headers.first().zip(self.headers.last());
         let (first, last) = ends.ok_or(ProofError::BrokenChain)?;
         if !self.headers.is_sorted_by(|parent, child| child.parent == parent.digest()) {
             return Err(ProofError::BrokenChain);
         }
-        let finalized = self.finalization.finalizes(validator_set, &last.digest());
+        let finalized = is_final(&last.digest());
         finalized.then_some(first).ok_or(ProofError::NotFinalized)
     }
 }

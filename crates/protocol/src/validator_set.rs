@@ -29,6 +29,8 @@ pub struct ValidatorSet {
     // These take tens of milliseconds to parse, and not every client needs them.
     engine_keys: OnceLock<Option<BiMap<ed25519::PublicKey, G2>>>,
     good: Lately<(), REMEMBERED>,
+    /// Any chain can fill this with its letters, so it is kept apart from the relay chain's.
+    pub(crate) good_in_letters: Lately<(), REMEMBERED>,
     hashed: Lately<bls::Hashed, HASHED>,
 }
 
@@ -65,6 +67,7 @@ impl ValidatorSet {
             genesis,
             engine_keys: OnceLock::new(),
             good: Lately::new(),
+            good_in_letters: Lately::new(),
             hashed: Lately::new(),
         }))
     }
@@ -101,6 +104,7 @@ impl ValidatorSet {
             voting: self.voting.clone(),
             engine_keys: OnceLock::new(),
             good: Lately::new(),
+            good_in_letters: Lately::new(),
             hashed: Lately::new(),
             ..*self
         }

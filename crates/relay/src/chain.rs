@@ -54,7 +54,7 @@ pub struct Chain {
     pub included: Tip,
     pub finalized: Tip,
     /// That block's.
-    pub(crate) mailbox: Option<lattice_protocol::Digest>,
+    pub mailbox: Option<lattice_protocol::Digest>,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
     pub(crate) rules: Arc<Registered>,
     /// Later rules, each with its first block's number, in order.

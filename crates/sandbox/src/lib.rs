@@ -29,7 +29,7 @@ pub use spent::{Spent, slowness};
 
 use bytes::Bytes;
 use compiled::Compiled;
-use lattice_executor::{Fault, Limits, Part, Parts, engine::Compiler};
+use lattice_executor::{Fault, Limits, Mail, Part, Parts, engine::Compiler};
 use pool::Pool;
 use std::{
     env,
@@ -110,6 +110,19 @@ impl Sandbox {
     /// bounds the workers by the runs that it has under way.
     pub fn start(&self, rules: Rules, parent_head: [u8; 32], bundle: Bytes) -> Run {
         Run::new(self.clone(), rules, parent_head, bundle, Part::WHOLE)
+    }
+
+    /// The same for a block with mail.
+    pub fn start_with_mail(
+        &self,
+        rules: Rules,
+        parent_head: [u8; 32],
+        body: Bytes,
+        mail: Mail,
+    ) -> Parts<Run> {
+        let mut run = self.start(rules, parent_head, body);
+        run.mail = Some(mail.into());
+        Parts::whole(run)
     }
 
     /// The same for a block of one or more parts. Each part takes a worker.

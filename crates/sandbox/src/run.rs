@@ -11,7 +11,7 @@ use crate::{
     worker::{Signal, Worker},
 };
 use bytes::Bytes;
-use lattice_executor::{Fault, Limits, Outcome, Part, Slices};
+use lattice_executor::{Fault, Limits, Mail, Outcome, Part, Slices, mail::MAX_SENT_BYTES};
 use std::{io, sync::Once, time::Duration};
 
 const SLICE: Duration = Duration::from_millis(25);
@@ -21,6 +21,8 @@ const MOST_SLICES_IN_ONE: usize = 40;
 /// What a worker may map beside linear memory. It touches far less.
 const SPARE_BYTES: u64 = 256 << 20;
 const MOST_ANSWER_BYTES: usize = 1 << 12;
+/// With the names and the lengths.
+const MOST_OUTBOX_BYTES: usize = MAX_SENT_BYTES + (1 << 20);
 /// Native code may need a worker of its own to be started, so a shorter run earns no compiling.
 const SHORT_RUN: Duration = Duration::from_millis(5);
 
@@ -37,6 +39,7 @@ pub struct Run {
     parent_head: [u8; 32],
     bundle: Bytes,
     part: Part,
+    pub(crate) mail: Option<Box<Mail>>,
     worker: Option<Worker>,
     form: Form,
     has_tried_native: bool,
@@ -62,6 +65,7 @@ impl Run {
             parent_head,
             bundle,
             part,
+            mail: None,
             worker,
             form,
             has_tried_native,
@@ -175,12 +179,14 @@ impl Run {
             program: program.as_ref().map(|program| (form, program.len())),
             bundle_bytes: self.bundle.len(),
             part: self.part,
+            mail: self.mail.clone(),
         }))?;
         // The interpreter doubles its room for a memory that grows.
         let memory_bytes =
             self.part.share(limits).memory_bytes.saturating_mul(2).saturating_add(SPARE_BYTES);
         let pieces = vec![order.into(), program.unwrap_or_default(), self.bundle.clone()];
-        worker.ask(pieces, memory_bytes, MOST_ANSWER_BYTES);
+        let answer_bytes = if self.mail.is_some() { MOST_OUTBOX_BYTES } else { MOST_ANSWER_BYTES };
+        worker.ask(pieces, memory_bytes, answer_bytes);
         Ok(())
     }
 

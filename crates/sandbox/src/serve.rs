@@ -53,7 +53,7 @@ impl Server {
         loop {
             match Order::deserialize_reader(&mut io::stdin())? {
                 Order::Compile { module_bytes } => send(self.compile(module_bytes), None)?,
-                Order::Run(order) => send(self.run(&order), self.unconfined.clone())?,
+                Order::Run(order) => send(self.run(order), self.unconfined.clone())?,
             }
         }
     }
@@ -82,15 +82,21 @@ impl Server {
         Ok(Box::new(move |block| program.run_from(block)))
     }
 
-    fn run(&mut self, order: &RunOrder) -> Result<Outcome, Fault> {
-        let RunOrder { limits, parent_head, program, bundle_bytes, part } = *order;
+    fn run(&mut self, order: RunOrder) -> Result<Outcome, Fault> {
+        let RunOrder { limits, parent_head, program, bundle_bytes, part, mail } = order;
         if let Some((form, bytes)) = program {
             self.kept = None;
             self.kept = Some(self.prepare(form, &receive(bytes)?, limits)?);
         }
         let program = self.kept.as_ref().expect("the first order brings its program");
         let mut bundle = io::stdin().take(bundle_bytes as u64);
-        let outcome = program(Block { parent_head, bundle: &mut bundle, bundle_bytes, part })?;
+        let outcome = program(Block {
+            parent_head,
+            bundle: &mut bundle,
+            bundle_bytes,
+            part,
+            mail: mail.map(|it| *it),
+        })?;
         // Rules that fail early have not taken it.
         let mut rest = [0; 1 << 14];
         while bundle.read(&mut rest).map_err(Fault::new)? > 0 {}

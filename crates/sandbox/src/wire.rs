@@ -1,7 +1,7 @@
 //! What goes through a worker's two pipes. Both ends are one program, so it has no version.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_executor::{Fault, Limits, Part};
+use lattice_executor::{Fault, Limits, Mail, Part};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Order {
@@ -19,6 +19,7 @@ pub(crate) struct RunOrder {
     pub program: Option<(Form, usize)>,
     pub bundle_bytes: usize,
     pub part: Part,
+    pub mail: Option<Box<Mail>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -45,6 +45,11 @@ pub struct Args {
     // `journal/bug-13-gateway-lost-disk.md`.
     #[arg(long, value_name = "NUMBER")]
     force_block: Option<u64>,
+    /// Fetch and keep the messages that these chains send to this one, or those of `all`
+    // It is off because any chain can send, and a stranger's messages would take room on the disk and
+    // in the blocks. Name the chains that the rules listen to. See `journal/messages.md`.
+    #[arg(long, value_name = "NAME,NAME")]
+    senders: Option<lattice_gateway::Senders>,
 }
 
 /// Rules, encoding and proofs have threads of their own. The allocator keeps freed memory for each
@@ -70,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         token,
         force_block: args.force_block,
         archive: args.archive,
+        senders: args.senders.unwrap_or_default(),
     };
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -54,7 +54,8 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
         assert!(paths.len() >= 14);
         for (template, item) in paths {
             let path = template.replace("{id}", text(&block["id"])).replace("{name}", chain);
-            let path = path.replace("{number}", "1").replace("{height}", "1");
+            let path =
+                path.replace("{number}", "1").replace("{height}", "1").replace("{to}", chain);
             let path = path.replace("/headers", "/headers?from=1");
             let named = format!("/barred?chain={chain}&block={}", text(&block["id"]));
             let path = path.replace("/barred", &named);
@@ -63,11 +64,14 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                     item["get"]["responses"]["200"]["content"]["text/event-stream"].is_object()
                 );
                 Events::open(server, &path, None);
-            } else if let Some(operation) = item.get("post") {
+                continue;
+            }
+            if let Some(operation) = item.get("post") {
                 let answer = patiently(http().post(format!("{server}{path}")));
                 assert_eq!(answer.status, 400, "{path}");
                 check(&document, operation, &answer, &path);
-            } else {
+            }
+            if item.get("get").is_some() {
                 let answer = get(server, &path);
                 assert_eq!(
                     answer.status,

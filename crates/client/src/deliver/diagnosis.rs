@@ -99,13 +99,12 @@ impl Client {
                 let why = "the header does not describe the bundle";
                 return Ok(Some(Undelivered::Undetermined(why.into())));
             }
-            let why =
-                match client.0.runner.run_parts(&rules, header.parent_head, bundle, header.parts) {
-                    Ok(ran) if ran.head == header.head => return Ok(None),
-                    Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
-                    Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
-                    Err(RunError::Fault(_) | RunError::TooSlow { .. }) => return Err(()),
-                };
+            let why = match client.run_block(&rules, &header, bundle) {
+                Ok(ran) if ran.head == header.head => return Ok(None),
+                Ok(ran) => format!("wrong head: the chain's rules give {}", ran.head),
+                Err(invalid @ RunError::Invalid(_)) => invalid.to_string(),
+                Err(RunError::Fault(_) | RunError::TooSlow { .. }) => return Err(()),
+            };
             Ok(Some(Undelivered::Refused(why)))
         })
         .await
@@ -140,6 +139,8 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         Undelivered::Undetermined(format!(
             "the same bundle is final as {id}, with another time or parts"
         ))
+    } else if winner.has_body_of(header) {
+        Undelivered::Undetermined(format!("the same body is final as {id}, with another envelope"))
     } else if !proof.links.is_empty() && crate::twins::are_alike(winner, header) {
         Undelivered::Undetermined(format!("the final block {id} may be its twin of a later epoch"))
     } else if !proof.links.is_empty() && may_be_its_parents_twin {

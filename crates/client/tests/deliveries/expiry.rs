@@ -65,6 +65,7 @@ impl Gateway {
             token: None,
             force_block: None,
             archive: None,
+            senders: Default::default(),
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         Self { url, chain, _data }

@@ -256,6 +256,7 @@ impl Validators {
             token: None,
             force_block,
             archive,
+            senders: Default::default(),
         };
         tokio::spawn(lattice_gateway::serve(config, listener));
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(100));

@@ -5,6 +5,7 @@ mod body;
 mod events;
 mod extract;
 mod history;
+mod letters;
 mod limits;
 mod line;
 pub mod metrics;

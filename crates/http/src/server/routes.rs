@@ -1,6 +1,10 @@
 //! The reads that validators and gateways both answer, and their part of the OpenAPI document.
 
-use super::{Caller, Limits, Path, Query, events, history, send};
+use super::{
+    Caller, Limits, Path, Query, events, history,
+    letters::{self, Wanted},
+    send,
+};
 use crate::{
     Code, Problem, only_final,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
@@ -97,6 +101,7 @@ impl Site {
         Router::new()
             .route("/v1/blocks/{id}", get(block))
             .route("/v1/blocks/{id}/bundle", get(bundle))
+            .route("/v1/blocks/{id}/letters/{to}", get(letters::letter))
             .route("/v1/blocks/{id}/proof", get(proof))
             .route("/v1/blocks/{id}/ruling", get(ruling))
             .route("/v1/chains/{name}", get(chain))
@@ -120,7 +125,7 @@ impl Site {
     }
 
     /// Runs a read that may take long.
-    async fn admitted<T>(
+    pub(super) async fn admitted<T>(
         &self,
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
@@ -167,6 +172,7 @@ impl Site {
     paths(
         block,
         bundle,
+        letters::letter,
         proof,
         ruling,
         chain,
@@ -274,15 +280,17 @@ async fn block(
 }
 
 /// The bundle of any saved block, rebuilt if need be.
-#[utoipa::path(get, path = "/v1/blocks/{id}/bundle", params(("id" = BlockId, Path)),
+#[utoipa::path(get, path = "/v1/blocks/{id}/bundle", params(("id" = BlockId, Path), Wanted),
     responses((status = 200, description = "Its bundle", body = Binary,
         content_type = "application/octet-stream")))]
 async fn bundle(
     State(site): State<Site>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<BlockId>,
+    Query(wanted): Query<Wanted>,
 ) -> Result<Response, Problem> {
-    send(&site.limits, site.admitted(site.reads.bundle(id, caller)).await?)
+    let bundle = site.admitted(site.reads.bundle(id, caller)).await?;
+    send(&site.limits, wanted.of(&site, id, bundle).await?)
 }
 
 /// A block's finality proof, for `lattice verify`.

@@ -9,6 +9,7 @@ mod courier;
 mod explorer;
 mod hand_in;
 mod heirlooms;
+mod mailboxes;
 mod moved;
 mod padded;
 mod places;
@@ -76,6 +77,7 @@ struct Api {
         hand_in::order,
         records::chains,
         records::held,
+        mailboxes::mailboxes,
         chain_proof::chain_proof,
         chain_proof::voucher,
         stage_proof::stage_proof,
@@ -136,6 +138,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
+        .route("/v1/mailboxes", get(mailboxes::mailboxes))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))

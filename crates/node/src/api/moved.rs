@@ -43,7 +43,7 @@ fn life(path: &str) -> Life {
         ["status" | "genesis" | "validators" | "disputes" | "offences"] => Life::Lasting,
         ["events" | "checks" | "explorer"] => Life::Lasting,
         ["blocks", _] => Life::Status,
-        ["blocks", _, _] | ["chains", _, "final", _] => Life::Found,
+        ["blocks", _, _] | ["blocks", _, "letters", _] | ["chains", _, "final", _] => Life::Found,
         _ => Life::Ends,
     }
 }

@@ -34,6 +34,7 @@ pub fn gateway(orders: &str) -> Result<()> {
         let link = Link::new(links, place);
         let client = Client::over(validator_set.clone(), || link.carrier());
         let (token, force_block, archive) = Default::default();
+        let senders = Default::default();
         let config = lattice_gateway::Config {
             validator_set,
             chain,
@@ -42,6 +43,7 @@ pub fn gateway(orders: &str) -> Result<()> {
             token,
             force_block,
             archive,
+            senders,
         };
         Ok(lattice_gateway::serve_through(client, config, TcpListener::bind(listen).await?).await?)
     })

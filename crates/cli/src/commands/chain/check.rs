@@ -1,17 +1,18 @@
 use super::LimitArgs;
 use crate::{network, output::Output};
 use anyhow::ensure;
-use lattice_client::{Ran, RunError, Runner};
+use lattice_client::{Preparation, Ran, RunError, Runner};
+use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{Head, Limits, PartCount};
 use serde_json::json;
-use std::path::PathBuf;
+use std::{path::PathBuf, time::UNIX_EPOCH};
 
 /// Run rules on a bundle as a validator would, here. Print the new head, the fuel and the time, or why not
 #[derive(clap::Args)]
 pub struct Args {
     /// A .wasm or .wat file
     rules: PathBuf,
-    /// The file that is the bundle. `-` is standard input
+    /// The file that is the bundle. Rules with mail get no messages unless it is prepared. `-` is standard input
     bundle: PathBuf,
     /// The head that the block starts from [default: zeros]
     #[arg(long, value_name = "HEX")]
@@ -53,11 +54,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u64, Option<u64>)> {
     let rules = args.limits.admitted(&args.rules, module, Limits::default())?;
     let limit = rules.limits.bundle_bytes;
-    let fits = (1..=limit as usize).contains(&bundle.len());
+    let uses_mail = Runner::uses_mail(&rules);
+    let fits = (usize::from(!uses_mail)..=limit as usize).contains(&bundle.len());
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let parent = args.parent_head.unwrap_or(Head::ZERO);
     let runner = Runner::default();
     let is_compiled = runner.compile(&rules);
-    let (ran, took) = runner.run_timed(&rules, parent, bundle.into(), args.parts)?;
+    ensure!(!uses_mail || args.parts == PartCount::ONE, Flaw::Parts);
+    let (ran, took) = if !uses_mail {
+        runner.run_timed(&rules, parent, bundle.into(), args.parts)?
+    } else if Envelope::is_before(&bundle) {
+        runner.run_opened(&rules, parent, &Opened::new(&bundle.into())?)?
+    } else {
+        let block = Preparation {
+            rules: rules.clone(),
+            parent_head: parent,
+            mailbox: Default::default(),
+            time_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            body: bundle.into(),
+            cpu_ms: u32::MAX,
+        };
+        runner.run_opened(&rules, parent, &block.with_all(&runner, Vec::new())?.opened)?
+    };
     Ok((ran, rules.limits.fuel, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
 }

@@ -24,6 +24,9 @@ const FILES: &[(&str, &str)] = &from_chains![
     "rules-sdk/src/crypto.rs",
     "rules-sdk/src/guest.rs",
     "rules-sdk/src/lib.rs",
+    "rules-sdk/src/mail.rs",
+    "rules-sdk/src/mail_imports.rs",
+    "rules-sdk/src/mail_native.rs",
     "rules-sdk/src/native.rs"
 ];
 

@@ -1,0 +1,139 @@
+//! Messages between chains, for a producer. `letters` finds a sender's letters, `renewal` gives them
+//! proofs that still count, and `prepare` puts them into an envelope.
+
+mod letters;
+mod prepare;
+mod renewal;
+
+pub use letters::Cursor;
+pub use prepare::{Preparation, Prepared};
+pub use renewal::Shelf;
+
+use crate::{Client, Code, Error, Ran, RunError, Runner, Work, blocking, sizes::Size};
+use bytes::Bytes;
+use lattice_executor::{Mail, mail::Outbox};
+use lattice_mail::{Envelope, Flaw, Mailbox, Opened};
+use lattice_protocol::{ChainName, ChainProof, Head, Header, PartCount, Rules};
+use std::time::Duration;
+
+impl From<Flaw> for RunError {
+    fn from(flaw: Flaw) -> Self {
+        Self::Invalid(flaw.to_string())
+    }
+}
+
+impl Runner {
+    /// Whether their blocks must be prepared. So must any block whose parent has a mailbox.
+    pub fn uses_mail(rules: &Rules) -> bool {
+        lattice_executor::uses_mail(&rules.module)
+    }
+
+    fn run_body(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        envelope: &Envelope,
+        body: &Bytes,
+    ) -> Result<(Ran, Duration, Outbox), RunError> {
+        let mail = Mail { desk: envelope.desk(), fuel: envelope.cost().fuel() };
+        self.execute(rules, parent_head, body.clone(), PartCount::ONE, Some(mail))
+    }
+
+    /// As [`Self::run_timed`], for a bundle with mail. It does not verify the letters.
+    pub fn run_opened(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        opened: &Opened,
+    ) -> Result<(Ran, Duration), RunError> {
+        let (ran, took, outbox) =
+            self.run_body(rules, parent_head, &opened.envelope, &opened.body)?;
+        opened.envelope.agrees_with(outbox)?;
+        Ok((ran, took + opened.envelope.cost().time()))
+    }
+
+    /// The same, as [`Self::run_within`].
+    pub fn run_opened_within(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        opened: &Opened,
+        time: (Work, u32),
+    ) -> Result<Ran, RunError> {
+        let bytes = opened.envelope.cost().bytes + opened.body.len();
+        Self::within(time, bytes, || self.run_opened(rules, parent_head, opened))
+    }
+}
+
+impl Client {
+    /// Runs any block as its checkers would, and blocks for that long. It does not compare the heads.
+    pub fn run_block(
+        &self,
+        rules: &Rules,
+        header: &Header,
+        bundle: Bytes,
+    ) -> Result<Ran, RunError> {
+        if header.mail.is_none() {
+            return self.runner().run_parts(rules, header.parent_head, bundle, header.parts);
+        }
+        let opened = Opened::checked(header, &bundle, rules.limits.fuel)?;
+        opened.envelope.verify(self.validator_set(), &header.chain)?;
+        Ok(self.runner().run_opened(rules, header.parent_head, &opened)?.0)
+    }
+
+    /// The mailbox after a saved block, from its bundle.
+    pub async fn mailbox(&self, header: &Header) -> Result<Mailbox, Error> {
+        if header.mail.is_none() {
+            return Ok(Mailbox::default());
+        }
+        let bundle = self.bundle(header.id()).await.map_err(|error| match error.code() {
+            Some(Code::Expired | Code::NoRecord) => Code::Expired
+                .because(format!(
+                    "the chain's mailbox was in the bundle of its block {}, which has expired; post \
+                     that bundle to the gateway again, or restore the folder `mail` in its directory",
+                    header.number
+                ))
+                .into(),
+            _ => error,
+        })?;
+        let opened = blocking(move || Opened::new(&bundle)).await;
+        Ok(opened
+            .map_err(|flaw| Code::WrongParent.because(format!("the parent is invalid: {flaw}")))?
+            .mailbox)
+    }
+
+    /// The time of a final relay block, of height `least` or later.
+    pub async fn relay_time(&self, chain: &ChainName, least: u64) -> Result<u64, Error> {
+        let headers = self.chain_proof(chain, least).await?.finality_certificate.headers;
+        Ok(headers.last().map_or(0, |header| header.time_ms))
+    }
+
+    async fn chain_proof(&self, name: &ChainName, least: u64) -> Result<ChainProof, Error> {
+        let path = &format!("/v1/chains/{name}/proof?hint=true&min_height={least}&");
+        let ask = |at| async move {
+            let proof: ChainProof = self.poll(Size::Proof, at, path, Duration::ZERO).await?;
+            if proof.chain.name != *name || proof.height() < least {
+                return Err(Error::lie("that is not the proof that was asked for"));
+            }
+            let validator_set = self.validator_set().clone();
+            blocking(move || proof.verify(&validator_set).map(|()| proof).map_err(Error::lie)).await
+        };
+        self.first(ask).await
+    }
+
+    /// Fails unless all these chains are registered, since the relay chain would refuse their sender.
+    pub async fn confirm_receivers(&self, names: &[ChainName]) -> Result<(), Error> {
+        for name in names {
+            self.chain_proof(name, 0).await.map_err(|error| match error.code() {
+                Some(Code::UnknownChain) => {
+                    let why = format!(
+                        "the block sends to {name}, and no chain of that name is registered"
+                    );
+                    Code::WrongMail.because(why).into()
+                }
+                _ => error,
+            })?;
+        }
+        Ok(())
+    }
+}

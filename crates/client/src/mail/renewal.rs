@@ -1,0 +1,97 @@
+//! Giving old letters a proof of this epoch.
+//!
+//! The sender's newest mailbox has every message that it ever sent in its log. So an *anchor* is
+//! enough: an empty letter with that row, and the few hashes between the old letters and its end.
+
+use crate::{Client, Code, Error, blocking};
+use lattice_mail::{Finality, Lacks, Letter, Pile, Source};
+use lattice_protocol::ChainName;
+
+/// What the sender's own gateway has kept, and validators may not have any more.
+pub trait Shelf: Sync {
+    fn source(&self, finality: Finality) -> Option<Source>;
+    fn letter_with(&self, message: u64) -> impl Future<Output = Option<Letter>> + Send;
+}
+
+impl Shelf for () {
+    fn source(&self, _: Finality) -> Option<Source> {
+        None
+    }
+
+    async fn letter_with(&self, _: u64) -> Option<Letter> {
+        None
+    }
+}
+
+impl Client {
+    /// An anchor for the run of the pile's messages that begins with number `first`.
+    pub async fn anchor(
+        &self,
+        (from, to): (&ChainName, &ChainName),
+        (pile, first): (&Pile, u64),
+        shelf: &impl Shelf,
+    ) -> Result<Letter, Error> {
+        let proof = self.chain_proof(from, 0).await?;
+        let number = proof.chain.finalized.number;
+        let newest =
+            pile.letters().map(|it| &it.source).max_by_key(|it| it.finality.header().number);
+        if number < newest.map_or(1, |source| source.finality.header().number) {
+            return Err(Code::Unavailable
+                .because(format!("the tip of {from} has not been proven yet"))
+                .into());
+        }
+        let tip = self.polling().final_block(from, number).await?;
+        let finality = Finality::of_tip(self.validator_set().epoch(), tip.header.clone(), proof);
+        let gone = || Code::Expired.because(format!("the later blocks of {from} have expired"));
+        // An idle sender's last bundle expires, and then only those who kept its row have it.
+        let kept = newest.filter(|source| *source.finality.header() == tip.header);
+        let source = match kept.cloned().or_else(|| shelf.source(finality.clone())) {
+            Some(source) => source,
+            None => self.letter(&tip, to, u64::MAX).await?.ok_or_else(gone)?.source,
+        };
+        let source = Source { finality, ..source };
+        let end = Some(pile.lacks(first)).filter(|end| (first + 1..source.sent()).contains(end));
+        let end = end.unwrap_or(source.sent());
+        let last = pile.letters().find(|letter| letter.numbers().end == end);
+        let mut known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
+        loop {
+            let message = match Letter::join(&known, &source, end..end) {
+                Ok(anchor) => return self.genuine(anchor, to).await,
+                Err(Lacks(message)) => message,
+            };
+            let held = pile.letters().find(|letter| letter.numbers().contains(&message));
+            let letter = match held.cloned().or(shelf.letter_with(message).await) {
+                Some(letter) => Some(letter),
+                None => self.letter_with(&tip, to, message).await?,
+            };
+            known.push(letter.filter(|letter| !known.contains(letter)).ok_or_else(gone)?);
+        }
+    }
+
+    /// The same messages under a proof of this epoch. Retired keys could have forged the one they have.
+    pub async fn renewed(
+        &self,
+        letter: &Letter,
+        to: &ChainName,
+        shelf: &impl Shelf,
+    ) -> Result<Letter, Error> {
+        let (mut pile, numbers) = (Pile::default(), letter.numbers());
+        if pile.add(letter, 0, usize::MAX).is_none() {
+            pile.anchor = Some(letter.clone().into());
+        }
+        let anchor = self.anchor((letter.sender(), to), (&pile, numbers.start), shelf).await?;
+        if numbers.is_empty() {
+            return Ok(anchor);
+        }
+        let joined = Letter::join([letter, &anchor], &anchor.source, numbers);
+        self.genuine(joined.map_err(|_| Code::WrongMail.because("the letter was never sent"))?, to)
+            .await
+    }
+
+    /// Gives the letter back if it verifies.
+    pub async fn genuine(&self, letter: Letter, to: &ChainName) -> Result<Letter, Error> {
+        let (validator_set, to) = (self.validator_set().clone(), to.clone());
+        let verified = blocking(move || letter.verify(&validator_set, &to).map(|()| letter)).await;
+        Ok(verified.map_err(|flaw| Code::WrongMail.because(flaw))?)
+    }
+}

@@ -1,0 +1,180 @@
+//! Fetching the senders' letters as their blocks become final.
+//!
+//! One validator at a time says which chains have moved. That is only a hint: a liar can delay a letter
+//! until the next poll, and all that is kept is proven.
+
+use super::{Held, Senders};
+use crate::Gateway;
+use futures::{StreamExt, stream::FuturesUnordered};
+use lattice_client::Cursor;
+use lattice_http::{Problem, wire::Mailboxes};
+use lattice_mail::{Letter, Pile};
+use lattice_protocol::ChainName;
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until},
+};
+
+/// All senders' letters together, in memory and on disk. Each sender has an equal share, and one
+/// message beyond it. The rest stay with the validators until there is room.
+const KEPT_BYTES: usize = 256 << 20;
+const MOST_SHARE_BYTES: usize = 32 << 20;
+/// Senders that are read at once.
+const READERS: usize = 32;
+/// How long a validator holds a poll without news.
+const HOLD: Duration = Duration::from_secs(4);
+/// A validator may sit on its news, so another is asked after this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Reading {
+    cursor: Option<Cursor>,
+    is_under_way: bool,
+    ended: Option<Instant>,
+}
+
+impl Gateway {
+    pub(super) async fn collect(&self) -> Infallible {
+        if self.office.given().1 == Senders::default() {
+            return std::future::pending().await;
+        }
+        let hints = watch::Sender::default();
+        tokio::join!(self.poll_senders(&hints), self.read_senders(hints.subscribe())).0
+    }
+
+    /// The next poll never waits for the last, so silent validators hold nothing up.
+    async fn poll_senders(&self, hints: &watch::Sender<Mailboxes>) -> Infallible {
+        let mut polls = FuturesUnordered::new();
+        loop {
+            let (unlike, began) = (hints.borrow().digest(), Instant::now());
+            polls.push(self.client.poll_mailboxes(Some(unlike), HOLD));
+            let mut next = began + PATIENCE;
+            loop {
+                tokio::select! {
+                    () = sleep_until(next) => break,
+                    Some(answer) = polls.next() => {
+                        if answer.as_ref() != Ok(&*hints.borrow()) {
+                            next = began + LEAST_PAUSE;
+                            _ = answer.map(|all| hints.send_replace(all));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    async fn read_senders(&self, mut hints: watch::Receiver<Mailboxes>) -> Infallible {
+        let (mut readings, mut readers) =
+            (BTreeMap::<ChainName, Reading>::new(), FuturesUnordered::new());
+        let mut held = self.office.held.subscribe();
+        loop {
+            let mut due = Vec::from_iter(hints.borrow().0.clone());
+            due.retain(|(from, _)| self.office.given().1.has(from));
+            let share = MOST_SHARE_BYTES.min(KEPT_BYTES / due.len().max(readings.len()).max(1));
+            due.retain(|(from, tip)| {
+                let is_read = |it: &Reading| {
+                    it.is_under_way || it.cursor.and_then(|it| it.block) >= Some(*tip)
+                };
+                !readings.get(from).is_some_and(is_read)
+                    && held.borrow().piles.get(from).map_or(0, Pile::bytes) < share
+            });
+            due.sort_by_key(|(from, _)| readings.get(from).and_then(|reading| reading.ended));
+            for (from, tip) in due.into_iter().take(READERS - readers.len()) {
+                let reading = readings.entry(from.clone()).or_default();
+                reading.is_under_way = true;
+                readers.push(self.read_or_pause(from, tip, reading.cursor, share));
+            }
+            tokio::select! {
+                _ = hints.changed() => {}
+                _ = held.changed() => {}
+                Some((from, cursor)) = readers.next() => {
+                    // A liar can name any number of chains.
+                    readings.remove(&from);
+                    let reading = Reading { cursor, is_under_way: false, ended: Some(Instant::now()) };
+                    readings.extend(cursor.map(|_| (from, reading)));
+                }
+            }
+        }
+    }
+
+    async fn read_or_pause(
+        &self,
+        from: ChainName,
+        tip: u64,
+        cursor: Option<Cursor>,
+        share: usize,
+    ) -> (ChainName, Option<Cursor>) {
+        let read = self.read(&from, tip, cursor, share).await;
+        if let Err(error) = &read {
+            tracing::debug!(%from, tip, %error, "a sender's letters cannot be read now");
+            sleep(4 * LEAST_PAUSE).await;
+        }
+        (from, read.ok().or(cursor))
+    }
+
+    async fn read(
+        &self,
+        from: &ChainName,
+        tip: u64,
+        cursor: Option<Cursor>,
+        share: usize,
+    ) -> Result<Cursor, Problem> {
+        let wanted = self.office.held.borrow().lacks(from, cursor.map_or(0, |it| it.message));
+        let cursor = cursor
+            .filter(|it| it.message == wanted)
+            .unwrap_or(Cursor { block: None, message: wanted });
+        let client = &self.questions.client;
+        let tip = client.hasty().final_block(from, tip).await?;
+        let (letters, next) = client.letters(&tip, &self.chain, cursor).await?;
+        for letter in letters {
+            let (numbers, block) = (letter.numbers(), letter.source.finality.header().number);
+            self.file(letter, share).await?;
+            let message = self.office.held.borrow().lacks(from, numbers.start);
+            if message < numbers.end {
+                return Ok(Cursor { block: Some(block - 1), message });
+            }
+        }
+        Ok(next)
+    }
+
+    /// Keeps what is new in a verified letter, until its sender's pile has `most_bytes`.
+    pub(super) async fn file(&self, mut letter: Letter, most_bytes: usize) -> Result<(), Problem> {
+        let from = letter.sender().clone();
+        if letter.source.sent() <= self.office.held.borrow().mailbox.received(&from) {
+            return Ok(());
+        }
+        if !letter.source.finality.is_fit(&self.epochs()) {
+            letter = self.questions.client.renewed(&letter, &self.chain, &()).await?;
+        }
+        let parts = self.office.change(|held| {
+            let (first, pile) = (held.mailbox.received(&from), held.piles.entry(from).or_default());
+            if letter.messages.is_empty()
+                && pile.lacks(first) == first
+                && letter.source.sent() >= pile.sent()
+            {
+                return vec![pile.anchor.insert(letter.into()).clone()];
+            }
+            Vec::from_iter(std::iter::from_fn(|| pile.add(&letter, first, most_bytes)))
+        });
+        self.write_letters(parts).await;
+        Ok(())
+    }
+
+    /// They are in the pile already, so that no block waits for the disk.
+    pub(super) async fn write_letters(&self, letters: Vec<Arc<Letter>>) {
+        self.insist((self.office.clone(), letters), |disk, (office, letters)| {
+            letters.iter().try_for_each(|letter| office.given().0.keep_letter(disk, letter))
+        })
+        .await;
+    }
+}
+
+impl Held {
+    /// The sender's first message from number `least` on that is neither taken nor here.
+    fn lacks(&self, from: &ChainName, least: u64) -> u64 {
+        let first = self.mailbox.received(from).max(least);
+        self.piles.get(from).map_or(first, |pile| pile.lacks(first))
+    }
+}

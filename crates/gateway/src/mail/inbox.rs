@@ -1,0 +1,160 @@
+//! The messages that wait for the chain.
+
+use crate::Gateway;
+use axum::{Json, body::Body, extract::State};
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Path, Query, receive},
+};
+use lattice_mail::{Letter, Pile};
+use lattice_protocol::{BlockId, ChainName, MAX_BUNDLE_BYTES, decode};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
+use utoipa::{IntoParams, ToSchema};
+
+const LONGEST_WAIT_MS: u64 = 60_000;
+/// A bundle's messages, and a proof.
+const MOST_LETTER_BYTES: usize = MAX_BUNDLE_BYTES as usize + (1 << 20);
+
+/// What the child of `parent` can take.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Inbox {
+    parent: BlockId,
+    /// Relay time, which that block may have as its own.
+    time_ms: u64,
+    /// As many as it takes by default, in the order in which its rules get them.
+    messages: Vec<Message>,
+    /// Each chain that this one has sent to or heard from.
+    peers: BTreeMap<ChainName, Peer>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Message {
+    from: ChainName,
+    /// From zero, for each sender.
+    number: u64,
+    /// In hex.
+    payload: String,
+}
+
+/// Counts of messages.
+#[derive(Serialize, ToSchema)]
+struct Peer {
+    /// From the peer, up to `parent`. It is the number of its next.
+    received: u64,
+    /// Those that it is proven to have sent beyond them.
+    waiting: u64,
+    /// The first of those, which the gateway has. If none is ready while some wait, import or skip them.
+    ready: u64,
+    /// To the peer, up to `parent`.
+    sent: u64,
+    /// How the rules have failed on its next message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    set_aside: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// By default, the last block handed in that is still alive.
+    parent: Option<BlockId>,
+    /// How long to wait for a message, up to a minute.
+    wait_ms: Option<u64>,
+}
+
+/// The verified messages that wait for the chain, and relay time.
+#[utoipa::path(get, path = "/v1/chains/{name}/inbox", params(("name" = ChainName, Path), Options),
+    responses((status = 200, description = "Also if the wait ran out", body = Inbox)))]
+pub(super) async fn inbox(
+    State(gateway): State<Arc<Gateway>>,
+    Path(name): Path<ChainName>,
+    Query(Options { parent, wait_ms }): Query<Options>,
+) -> Result<Json<Inbox>, Problem> {
+    let gateway = gateway.serving(&name)?;
+    let end = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS));
+    let read = gateway.across(|gateway| async move {
+        let mut held = gateway.office.held.subscribe();
+        loop {
+            let inbox = Box::pin(gateway.inbox(parent)).await?;
+            if !inbox.messages.is_empty() || Instant::now() >= end {
+                return Ok(Json(inbox));
+            }
+            _ = timeout_at(end, held.changed()).await;
+        }
+    });
+    gateway.limits.waits.take(1)?.hold(read).await?
+}
+
+impl Gateway {
+    async fn inbox(&self, parent: Option<BlockId>) -> Result<Inbox, Problem> {
+        let (terms, parent) = self.place(parent).await?;
+        let (mailbox, time_ms) = tokio::try_join!(self.mailbox_of(parent), self.relay_time(0))?;
+        let offer = self.offer(&terms, parent, &mailbox).await;
+        let messages = offer.letters.iter().flat_map(|(from, letter)| {
+            let message = |(number, payload)| Message {
+                from: from.clone(),
+                number,
+                payload: hex::encode(payload),
+            };
+            letter.numbers().zip(&letter.messages).map(message)
+        });
+        let (epochs, aside) =
+            (self.epochs(), self.set_aside(&mailbox, terms.rules_at(parent.number + 1).hash));
+        let piles = self.office.held.borrow().piles.clone();
+        let peer = |name: &ChainName| {
+            let (received, pile) = (mailbox.received(name), piles.get(name));
+            let peer = Peer {
+                received,
+                waiting: pile.map_or(0, Pile::sent).saturating_sub(received),
+                ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
+                sent: mailbox.rows.get(name).map_or(0, |row| row.sent.count()),
+                set_aside: aside.get(name).map(|it| it.reason.clone()),
+            };
+            (name.clone(), peer)
+        };
+        Ok(Inbox {
+            parent: parent.id,
+            time_ms: time_ms.max(mailbox.time_ms),
+            messages: messages.collect(),
+            peers: mailbox.rows.keys().chain(piles.keys()).map(peer).collect(),
+        })
+    }
+}
+
+/// A letter that is on the gateway's disk, as far as no final block has taken it.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Imported {
+    from: ChainName,
+    /// The number of its first message.
+    first: u64,
+    /// That of the message after its last, for the next `after=`.
+    next: u64,
+}
+
+/// Verifies and keeps a letter, from any sender.
+#[utoipa::path(post, path = "/v1/chains/{name}/inbox", params(("name" = ChainName, Path)),
+    request_body(description = "From `/outbox/{to}` or `/letters/{to}`", content = Binary,
+        content_type = "application/octet-stream"),
+    responses((status = 200, description = "It is kept", body = Imported)))]
+pub(super) async fn import(
+    State(gateway): State<Arc<Gateway>>,
+    Path(name): Path<ChainName>,
+    body: Body,
+) -> Result<Json<Imported>, Problem> {
+    let gateway = gateway.serving(&name)?;
+    let (bytes, upload) = receive(&gateway.limits, body, MOST_LETTER_BYTES).await?;
+    let letter: Letter =
+        decode(&bytes).map_err(|_| Code::BadRequest.because("the body is not a letter"))?;
+    // It must not be cancelled between the pile and the disk.
+    let import = tokio::spawn(async move {
+        let _held = upload;
+        let letter = gateway.client.genuine(letter, &gateway.chain).await?;
+        let (from, numbers) = (letter.sender().clone(), letter.numbers());
+        gateway.relay_time(0).await?;
+        gateway.file(letter, usize::MAX).await?;
+        Ok(Json(Imported { from, first: numbers.start, next: numbers.end }))
+    });
+    import.await.map_err(|error| Code::Internal.because(error))?
+}

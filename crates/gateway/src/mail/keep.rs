@@ -1,0 +1,156 @@
+//! Keeping what validators keep for only a day: the chain's mailbox, the letters that it has sent, and
+//! the rows that prove the letters which it has not taken yet.
+
+use super::store::Sent;
+use crate::Gateway;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lattice_client::blocking;
+use lattice_http::{
+    Problem,
+    wire::{BlockStatus, Stage},
+};
+use lattice_mail::{Finality, Opened, Pile};
+use lattice_protocol::{ChainName, Proof};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// A gateway that has missed more of its chain's blocks fetches only so many, the newest.
+const MOST_MISSED: u64 = 256;
+/// Peers that are asked about at once.
+pub(super) const PEERS_AT_ONCE: usize = 8;
+
+impl Gateway {
+    /// Of a final block of the chain. It is on disk afterwards, and the letters that it took are not.
+    pub(crate) async fn keep_mail(&self, proof: &Proof, bundle: &Bytes) {
+        if proof.header.mail.is_none() {
+            return;
+        }
+        let (number, finality, bundle) =
+            (proof.header.number, Finality::of_block(proof.clone()), bundle.clone());
+        let open = move || {
+            let opened = Opened::new(&bundle).ok()?;
+            let letter = |to: &ChainName| Some((to.clone(), opened.letter(to, finality.clone())?));
+            Some((opened.envelope.receivers().filter_map(letter).collect::<Sent>(), opened.mailbox))
+        };
+        let Some(kept) = blocking(open).await.map(Arc::new) else { return };
+        self.insist((self.office.clone(), number, kept.clone()), |disk, (office, number, kept)| {
+            office.given().0.keep_block(disk, *number, &kept.1, &kept.0)
+        })
+        .await;
+        let (store, mut taken) = (&self.office.given().0, Vec::new());
+        self.office.change(|held| {
+            held.note_sent(&kept.0);
+            if number > held.number {
+                (held.number, held.mailbox) = (number, kept.1.clone());
+            }
+            held.piles.retain(|from, pile| {
+                let (had_anchor, firsts) =
+                    (pile.anchor.is_some(), pile.prune(held.mailbox.received(from)));
+                taken.extend(firsts.into_iter().map(|first| store.letter_path(from, Some(first))));
+                taken.extend(
+                    (had_anchor && pile.anchor.is_none()).then(|| store.letter_path(from, None)),
+                );
+                pile.letters().next().is_some()
+            });
+        });
+        // One that stays is found and removed after the next start.
+        _ = self.on_disk(move |disk| taken.iter().try_for_each(|path| disk.remove(path))).await;
+    }
+
+    /// A repeat of the chain's final tip brings back a mailbox that was lost.
+    pub(crate) async fn restore_mail(
+        &self,
+        block: &BlockStatus,
+        bundle: &Bytes,
+    ) -> Result<(), Problem> {
+        let is_lacking = block.number > self.office.held.borrow().number;
+        if is_lacking && block.stage == Stage::Final && block.header.mail.is_some() {
+            self.keep_mail(&self.due_proof(block.number).await?, bundle).await;
+        }
+        Ok(())
+    }
+
+    async fn fetch_and_keep(&self, number: u64) -> Result<bool, Problem> {
+        let proof = self.due_proof(number).await?;
+        if proof.header.mail.is_some() {
+            self.keep_mail(&proof, &self.questions.client.bundle(proof.ruling.block).await?).await;
+        }
+        Ok(proof.header.mail.is_some())
+    }
+
+    /// For the final tip, if another producer or a lost disk has had it. Gives the blocks before it
+    /// that are missed too.
+    pub(super) async fn keep_tip(&self, tip: u64) -> Result<std::ops::Range<u64>, Problem> {
+        let kept = self.office.held.borrow().number;
+        let is_missed = tip > kept && self.fetch_and_keep(tip).await?;
+        Ok(if is_missed { kept.max(tip.saturating_sub(MOST_MISSED)) + 1..tip } else { 0..0 })
+    }
+
+    pub(super) async fn keep_blocks(&self, mut missed: std::ops::Range<u64>) -> Infallible {
+        let mut seen = 0;
+        loop {
+            for number in std::mem::take(&mut missed).rev() {
+                if self.fetch_and_keep(number).await != Ok(true) {
+                    break;
+                }
+            }
+            self.until(Duration::MAX, |ledger| ledger.final_number() > seen).await;
+            let tip = self.ledger.borrow().final_number();
+            // The gateway's own deliveries keep their blocks meanwhile.
+            sleep(PAUSE).await;
+            match self.keep_tip(tip).await {
+                Err(problem) if problem.code.is_passing() => {}
+                kept => (seen, missed) = (tip, kept.unwrap_or_default()),
+            }
+        }
+    }
+
+    /// Several rounds fit into the time for which validators keep a bundle.
+    pub(super) fn round_time(&self) -> Duration {
+        Duration::from_millis(self.client.validator_set().params().retention_ms / 8)
+            .clamp(PAUSE, 600 * PAUSE)
+    }
+
+    /// Gives each pile a new anchor in every round, and at once if its proofs have stopped counting.
+    pub(super) async fn renew(&self) -> Infallible {
+        let (mut due, mut pause) = (Instant::now(), PAUSE);
+        loop {
+            let is_round = Instant::now() >= due;
+            let (epochs, mut piles) = (self.epochs(), Vec::new());
+            {
+                let held = self.office.held.borrow();
+                for (from, pile) in &held.piles {
+                    let first = held.mailbox.received(from);
+                    if pile.sent() > first && (is_round || !pile.is_fit(first, &epochs)) {
+                        piles.push(self.renew_pile(from.clone(), pile.clone(), first));
+                    }
+                }
+            }
+            let all: Vec<bool> =
+                stream::iter(piles).buffer_unordered(PEERS_AT_ONCE).collect().await;
+            pause = if all.contains(&false) { (2 * pause).min(self.round_time()) } else { PAUSE };
+            if is_round {
+                due = Instant::now() + self.round_time();
+            }
+            sleep(pause).await;
+        }
+    }
+
+    async fn renew_pile(&self, from: ChainName, pile: Pile, first: u64) -> bool {
+        match self.questions.client.anchor((&from, &self.chain), (&pile, first), &()).await {
+            Ok(anchor) => {
+                let anchor = self.office.change(|held| {
+                    Some(held.piles.get_mut(&from)?.anchor.insert(anchor.into()).clone())
+                });
+                self.write_letters(Vec::from_iter(anchor)).await;
+                true
+            }
+            Err(error) => {
+                tracing::warn!(%from, %error, "the proof of a sender's waiting letters cannot be renewed now");
+                false
+            }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! The chain's messages. `collect` fetches letters, `keep` files the chain's own and renews what
+//! waits, and `prepare` makes envelopes. `store` is their disk, and the [`Office`] is what they share.
+
+mod collect;
+mod inbox;
+mod keep;
+mod outbox;
+mod posts;
+mod prepare;
+mod store;
+
+pub(super) use posts::has_body_of;
+
+use super::{DiskError, Gateway, accept::DOUBT_TIME, ledger::Ledger};
+use axum::{
+    Router,
+    routing::{get, post},
+};
+use lattice_http::{Code, Problem, wire::ChainInfo};
+use lattice_mail::{Mailbox, Offer, Pile};
+use lattice_protocol::{BadChainName, BlockId, ChainName, Digest, Header, Tip};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
+    ops::{Range, RangeInclusive},
+    path::Path,
+    str::FromStr,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+use store::Store;
+use tokio::sync::watch;
+use utoipa::OpenApi;
+
+/// Of the blocks that were prepared or posted last. Any other's is read from its bundle.
+const MAILBOXES: usize = 8;
+/// Relay time is asked for again after so long.
+const CLOCK_LIFE: Duration = Duration::from_secs(1);
+/// A message on which the rules have failed is tried again after so long.
+const ASIDE_TIME: Duration = Duration::from_secs(30);
+
+/// The chains whose letters a gateway fetches. Strangers must not fill its disk or its blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Senders {
+    All,
+    Only(BTreeSet<ChainName>),
+}
+
+impl Default for Senders {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl FromStr for Senders {
+    type Err = BadChainName;
+
+    fn from_str(names: &str) -> Result<Self, BadChainName> {
+        match names {
+            "all" => Ok(Self::All),
+            _ => names
+                .split_terminator(',')
+                .map(str::parse)
+                .collect::<Result<_, _>>()
+                .map(Self::Only),
+        }
+    }
+}
+
+impl Senders {
+    pub fn has(&self, name: &ChainName) -> bool {
+        !matches!(self, Self::Only(names) if !names.contains(name))
+    }
+}
+
+/// A message on which the rules have failed.
+#[derive(Clone)]
+struct Aside {
+    number: u64,
+    rules: Digest,
+    since: Instant,
+    reason: String,
+}
+
+/// What is on disk.
+#[derive(Default)]
+struct Held {
+    /// The newest final block whose mailbox is kept, and that mailbox.
+    number: u64,
+    mailbox: Mailbox,
+    /// By their senders.
+    piles: BTreeMap<ChainName, Pile>,
+    /// For each receiver, the blocks with messages that it may not have taken, and their numbers.
+    sent: BTreeMap<ChainName, BTreeMap<u64, Range<u64>>>,
+}
+
+/// The gateways of all epochs share one.
+#[derive(Default)]
+pub(super) struct Office {
+    given: OnceLock<(Store, Senders)>,
+    held: watch::Sender<Held>,
+    mailboxes: Mutex<VecDeque<(Digest, Mailbox)>>,
+    /// Bodies are prepared one at a time.
+    running: Arc<tokio::sync::Mutex<()>>,
+    aside: Mutex<BTreeMap<ChainName, Aside>>,
+    /// The latest relay time that is proven, and when that was asked for.
+    clock: Mutex<(u64, Option<Instant>)>,
+}
+
+impl Office {
+    fn given(&self) -> &(Store, Senders) {
+        self.given.get().expect("it is opened before the gateway serves")
+    }
+
+    fn remember(&self, root: Digest, mailbox: &Mailbox) {
+        let mut all = self.mailboxes.lock();
+        all.retain(|known| known.0 != root);
+        all.push_front((root, mailbox.clone()));
+        all.truncate(MAILBOXES);
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Held) -> T) -> T {
+        crate::modify(&self.held, change)
+    }
+}
+
+#[derive(OpenApi)]
+#[openapi(paths(inbox::inbox, inbox::import, prepare::prepare, outbox::outbox))]
+pub(super) struct Document;
+
+pub(super) fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/v1/chains/{name}/inbox", get(inbox::inbox).post(inbox::import))
+        .route("/v1/chains/{name}/outbox/{to}", get(outbox::outbox))
+        .route("/v1/chains/{name}/prepare", post(prepare::prepare))
+}
+
+impl Gateway {
+    pub(super) async fn open_office(&self, data: &Path, senders: Senders) -> Result<(), DiskError> {
+        let store = Store::in_directory(data);
+        let (held, store) = self.on_disk(move |disk| Ok((store.load(disk)?, store))).await?;
+        self.office.given.get_or_init(|| (store, senders));
+        self.office.held.send_replace(held);
+        Ok(())
+    }
+
+    /// It asks nothing of the network while the chain has neither senders nor a mailbox.
+    pub(super) async fn tend_mail(&self) -> Infallible {
+        if self.office.given().1 == Senders::default() {
+            _ = self
+                .office
+                .held
+                .subscribe()
+                .wait_for(|held| held.number > 0 || !held.piles.is_empty())
+                .await;
+        }
+        self.until(Duration::MAX, |ledger| ledger.terms.is_ok()).await;
+        // Without it, letters would be fetched that were taken long ago.
+        let tip = self.ledger.borrow().final_number();
+        let missed = self.keep_tip(tip).await.unwrap_or_default();
+        _ = self.relay_time(0).await;
+        tokio::join!(
+            self.collect(),
+            self.keep_blocks(missed),
+            self.renew(),
+            self.forget_what_has_arrived()
+        )
+        .0
+    }
+
+    async fn in_store<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store, &super::Disk) -> Result<T, DiskError> + Send + 'static,
+    ) -> Result<T, DiskError> {
+        let office = self.office.clone();
+        self.on_disk(move |disk| work(&office.given().0, disk)).await
+    }
+
+    /// A recent relay time. It is asked for anew unless it is at least `wanted_ms`.
+    async fn relay_time(&self, wanted_ms: u64) -> Result<u64, Problem> {
+        let ((known_ms, asked), now) = (*self.office.clock.lock(), Instant::now());
+        if known_ms >= wanted_ms && asked.is_some_and(|asked| now < asked + CLOCK_LIFE) {
+            return Ok(known_ms);
+        }
+        let height = self.ledger.borrow().freshness.height;
+        let mut time_ms = self.client.relay_time(&self.chain, height).await?;
+        if time_ms.max(known_ms) < wanted_ms {
+            let height = self.client.current_chain(&self.chain).await?.height;
+            time_ms = self.client.relay_time(&self.chain, height).await?;
+        }
+        let mut clock = self.office.clock.lock();
+        *clock = (clock.0.max(time_ms), Some(now));
+        Ok(clock.0)
+    }
+
+    /// The epochs whose proofs go into new blocks. The last one's are left with half their time to spare,
+    /// so that no queued block outlives them.
+    fn epochs(&self) -> RangeInclusive<u32> {
+        let (validator_set, (time_ms, asked)) =
+            (self.client.validator_set(), *self.office.clock.lock());
+        let awaited = validator_set.opening().and_then(|opening| opening.awaited.as_ref());
+        let now_ms = asked.map_or(u64::MAX, |asked| time_ms + asked.elapsed().as_millis() as u64);
+        validator_set
+            .letter_epochs(now_ms.saturating_add(awaited.map_or(0, |it| it.retention_ms / 2)))
+    }
+
+    /// The chain's terms, and the parent that a request names.
+    async fn place(&self, parent: Option<BlockId>) -> Result<(ChainInfo, Tip), Problem> {
+        self.catch_up().await;
+        self.terms().await?;
+        self.until(DOUBT_TIME, Ledger::is_settled).await;
+        let terms = self.terms().await?;
+        let parent = self.parent(&terms, parent.map(|id| self.twin_of(id))).await?;
+        Ok((terms, parent))
+    }
+
+    async fn header_of(&self, block: Tip) -> Result<Header, Problem> {
+        let (known, is_final) = {
+            let ledger = self.ledger.borrow();
+            (ledger.status(block.id), block.number <= ledger.final_number())
+        };
+        let header = match known {
+            Some(status) => status.header,
+            None if is_final => self.due_proof(block.number).await?.header,
+            None => self.client.polling().block(block.id).await?.header,
+        };
+        (header.id() == block.id).then_some(header).ok_or_else(crate::parents::leads_elsewhere)
+    }
+
+    async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
+        if block.number == 0 {
+            return Ok(Mailbox::default());
+        }
+        let header = self.header_of(block).await?;
+        let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };
+        let recent =
+            self.office.mailboxes.lock().iter().find(|it| it.0 == root).map(|it| it.1.clone());
+        let kept =
+            || Some(self.office.held.borrow().mailbox.clone()).filter(|it| it.root() == root);
+        let mailbox = match recent.or_else(kept) {
+            Some(mailbox) => mailbox,
+            None => match self.queued_mailbox(header.clone()).await {
+                Some(mailbox) => mailbox,
+                None => self.client.mailbox(&header).await?,
+            },
+        };
+        self.office.remember(root, &mailbox);
+        Ok(mailbox)
+    }
+
+    async fn queued_mailbox(&self, header: Header) -> Option<Mailbox> {
+        let opened =
+            self.on_disk(move |disk| Ok(lattice_mail::Opened::new(&disk.load(&header)?.bundle)));
+        Some(opened.await.ok()?.ok()?.mailbox)
+    }
+
+    /// Why each sender's next message is set aside, for the child of a block with this mailbox.
+    fn set_aside(&self, mailbox: &Mailbox, rules: Digest) -> BTreeMap<ChainName, Aside> {
+        let mut all = self.office.aside.lock().clone();
+        all.retain(|from, it| (it.number, it.rules) == (mailbox.received(from), rules));
+        all
+    }
+
+    /// What the child of `parent` takes by default.
+    async fn offer(&self, terms: &ChainInfo, parent: Tip, mailbox: &Mailbox) -> Offer {
+        let rules = terms.rules_at(parent.number + 1);
+        let (limits, epochs) = ((rules.limits, terms.allowance.reservation.cpu_ms), self.epochs());
+        let (aside, mailbox) = (self.set_aside(mailbox, rules.hash), mailbox.clone());
+        let is_aside = move |from: &ChainName| {
+            aside.get(from).is_some_and(|it| it.since.elapsed() < ASIDE_TIME)
+        };
+        let piles = self.office.held.borrow().piles.clone();
+        lattice_client::blocking(move || Offer::new(&piles, &mailbox, &epochs, limits, is_aside))
+            .await
+    }
+}
+
+fn wrong(why: impl std::fmt::Display) -> Problem {
+    Code::WrongMail.because(why)
+}

@@ -1,0 +1,156 @@
+//! The chain's own letters, for a receiver that can no longer get them from the validators.
+
+use super::keep::PEERS_AT_ONCE;
+use crate::{Gateway, ledger::disk_fails};
+use axum::{extract::State, response::Response};
+use futures::{StreamExt, stream};
+use lattice_client::Shelf;
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Path, Query, send},
+};
+use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Source};
+use lattice_protocol::{ChainName, encode};
+use serde::Deserialize;
+use std::{convert::Infallible, sync::Arc};
+use tokio::time::sleep;
+use utoipa::IntoParams;
+
+const EXPORTED_BYTES: usize = 4 << 20;
+
+/// What the gateway has kept for one receiver.
+struct Outbox<'a>(&'a Gateway, &'a ChainName);
+
+impl Shelf for Outbox<'_> {
+    fn source(&self, finality: Finality) -> Option<Source> {
+        let held = self.0.office.held.borrow();
+        let is_its_block = finality.header().mailbox() == Some(held.mailbox.root());
+        held.mailbox.source(self.1, finality).filter(|_| is_its_block)
+    }
+
+    async fn letter_with(&self, message: u64) -> Option<Letter> {
+        self.kept(message, 1).await.ok()?.filter(|letter| letter.numbers().contains(&message))
+    }
+}
+
+impl Outbox<'_> {
+    /// One letter with the first messages that are kept from number `least` on.
+    async fn kept(&self, least: u64, most_bytes: usize) -> Result<Option<Letter>, Problem> {
+        let blocks = self.0.office.held.borrow().sent.get(self.1).map(|all| {
+            let later = all.iter().filter(|(_, numbers)| numbers.end > least);
+            Vec::from_iter(
+                later.take(MAX_IN_A_LETTER).map(|(block, numbers)| (*block, numbers.start)),
+            )
+        });
+        let (blocks, to) = (blocks.unwrap_or_default(), self.1.clone());
+        let Some(first) = blocks.first().map(|(_, start)| least.max(*start)) else {
+            return Ok(None);
+        };
+        let read = self.0.in_store(move |store, _| {
+            let (mut pile, most) = (Pile::default(), first + MAX_IN_A_LETTER as u64);
+            for (block, _) in blocks.into_iter().take_while(|(_, start)| *start < most) {
+                if store.sent(block, &to)?.and_then(|it| pile.add(&it, first, most_bytes)).is_none()
+                {
+                    break;
+                }
+            }
+            Ok(pile.letter(first..pile.lacks(first).min(most), &(0..=u32::MAX)))
+        });
+        read.await.map_err(|_| disk_fails())
+    }
+
+    async fn export(&self, after: Option<u64>) -> Result<Option<Letter>, Problem> {
+        let Self(gateway, to) = *self;
+        gateway.catch_up().await;
+        gateway.terms().await?;
+        let (client, number) = (&gateway.questions.client, gateway.ledger.borrow().final_number());
+        if number == 0 {
+            return Ok(None);
+        }
+        let (tip, _) = tokio::try_join!(gateway.due_proof(number), gateway.relay_time(0))?;
+        let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
+        let Some(source) = mailbox.source(to, Finality::of_block(tip.clone())) else {
+            return Ok(None);
+        };
+        let (first, sent) = (after.unwrap_or(0), source.sent());
+        let mut letter = self.kept(first, EXPORTED_BYTES).await?;
+        let begins_there =
+            |letter: &Letter| after.is_none_or(|after| letter.numbers().start == after);
+        if first < sent && !letter.as_ref().is_some_and(begins_there) {
+            let fetched = client.letter_with(&tip, to, first).await?;
+            letter = fetched.map(|letter| letter.only(first..u64::MAX)).or(letter);
+        }
+        let letter = letter.or_else(|| Letter::join([], &source, sent..sent).ok());
+        match letter {
+            Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => {
+                Ok(Some(client.renewed(&old, to, self).await?))
+            }
+            letter => Ok(letter),
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// How many messages the receiver has. By default the letter begins with the oldest that is kept.
+    after: Option<u64>,
+}
+
+/// A letter with the chain's next messages to another, for that chain's `POST /inbox`.
+#[utoipa::path(get, path = "/v1/chains/{name}/outbox/{to}",
+    params(("name" = ChainName, Path), ("to" = ChainName, Path), Options),
+    responses((status = 200, body = Binary, content_type = "application/octet-stream",
+        description = "The letter, or no bytes if the mailbox has no row for that chain. If the next \
+            messages are lost, it begins later, and may have none")))]
+pub(super) async fn outbox(
+    State(gateway): State<Arc<Gateway>>,
+    Path((name, to)): Path<(ChainName, ChainName)>,
+    Query(Options { after }): Query<Options>,
+) -> Result<Response, Problem> {
+    let gateway = gateway.serving(&name)?;
+    let export = async {
+        let _turn =
+            gateway.fetches.acquire().await.map_err(|error| Code::Internal.because(error))?;
+        Outbox(&gateway, &to).export(after).await
+    };
+    let letter = gateway.limits.waits.take(1)?.hold(Box::pin(export)).await??;
+    send(&gateway.limits, letter.map(|letter| encode(&letter).into()).unwrap_or_default())
+}
+
+impl Gateway {
+    /// A receiver's own mailbox proves how many messages it has taken.
+    pub(super) async fn forget_what_has_arrived(&self) -> Infallible {
+        loop {
+            sleep(self.round_time()).await;
+            let receivers = Vec::from_iter(self.office.held.borrow().sent.keys().cloned());
+            let counts = Vec::from_iter(receivers.iter().map(|to| self.received_by(to)));
+            let counts: Vec<_> = stream::iter(counts).buffered(PEERS_AT_ONCE).collect().await;
+            let mut spent = std::collections::BTreeSet::new();
+            self.office.change(|held| {
+                for (to, count) in receivers.into_iter().zip(counts) {
+                    let blocks = held.sent.entry(to).or_default();
+                    spent.extend(
+                        blocks.extract_if(.., |_, it| Some(it.end) <= count).map(|it| it.0),
+                    );
+                }
+                held.sent.retain(|_, blocks| !blocks.is_empty());
+                held.sent.values().flatten().for_each(|(block, _)| _ = spent.remove(block));
+            });
+            // One that stays is found and removed after the next start.
+            _ = self
+                .in_store(move |store, disk| {
+                    spent.into_iter().try_for_each(|block| disk.remove(&store.sent_path(block)))
+                })
+                .await;
+        }
+    }
+
+    async fn received_by(&self, receiver: &ChainName) -> Option<u64> {
+        let client = self.questions.client.hasty();
+        let number = client.certain_chain(receiver).await.ok()?.finalized.number;
+        let tip = client.final_block(receiver, Some(number).filter(|it| *it > 0)?).await.ok()?;
+        Some(client.letter(&tip, &self.chain, u64::MAX).await.ok()??.source.row.received)
+    }
+}

@@ -1,0 +1,223 @@
+//! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
+
+use super::{Aside, wrong};
+use crate::Gateway;
+use axum::{
+    Extension,
+    body::Body,
+    extract::State,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use lattice_client::{Preparation, Prepared, Runner, blocking};
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Caller, Path, Query, Reads, receive, send},
+    wire::{BlockStatus, ChainInfo},
+};
+use lattice_mail::{Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
+use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
+use serde::Deserialize;
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use utoipa::IntoParams;
+
+/// How many messages to take from each sender.
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "String")]
+struct Take(BTreeMap<ChainName, u64>);
+
+impl TryFrom<String> for Take {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let pair = |pair: &str| {
+            let (from, count) = pair.split_once(':')?;
+            Some((
+                from.parse().ok()?,
+                count.parse().ok().filter(|it| *it <= MAX_IN_A_LETTER as u64)?,
+            ))
+        };
+        let pairs = text.split_terminator(',');
+        let counts: Option<BTreeMap<_, _>> = pairs.clone().map(pair).collect();
+        counts.filter(|all| all.len() == pairs.count() && all.len() <= MAX_LETTERS).map(Self).ok_or_else(|| {
+            format!("it is like `a:3,b:1`, with up to {MAX_LETTERS} senders, each once, and counts of up to {MAX_IN_A_LETTER}")
+        })
+    }
+}
+
+#[derive(Clone, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// By default, the last block handed in that is still alive. Name it to retry safely.
+    parent: Option<BlockId>,
+    /// The rules' time. By default relay time, which is also the latest.
+    time_ms: Option<u64>,
+    /// Exactly so many messages from each sender, as in `a:3,b:1`. By default the senders take turns.
+    #[param(value_type = Option<String>)]
+    take: Option<Take>,
+}
+
+/// A bundle, and what the answer's headers say of it.
+#[derive(Default)]
+struct Made {
+    bundle: Bytes,
+    headers: Vec<(&'static str, String)>,
+}
+
+impl Made {
+    fn new(bundle: Bytes, head: Head, Opened { envelope, .. }: &Opened) -> Self {
+        let taken =
+            envelope.letters.iter().map(|it| format!("{}:{}", it.sender(), it.messages.len()));
+        let headers = vec![
+            ("lattice-head", head.to_string()),
+            ("lattice-time-ms", envelope.time_ms.to_string()),
+            ("lattice-take", Vec::from_iter(taken).join(",")),
+        ];
+        Self { bundle, headers }
+    }
+}
+
+/// Runs the rules on a body, and gives the bundle to post: its envelope, and then the body.
+#[utoipa::path(post, path = "/v1/chains/{name}/prepare", params(("name" = ChainName, Path), Options),
+    request_body(description = "What the rules get. It may be empty", content = Binary,
+        content_type = "application/octet-stream"),
+    responses((status = 200, body = Binary, content_type = "application/octet-stream",
+        description = "The bundle. If the parent has a child with this body, it is that child's. \
+            For a chain without mail it is the body",
+        headers(
+            ("lattice-parent" = String, description = "The parent to post it on"),
+            ("lattice-head" = String, description = "The head that the rules give"),
+            ("lattice-time-ms" = u64, description = "Its time"),
+            ("lattice-take" = String, description = "What it takes, as in `take`"),
+            ("lattice-set-aside" = String, description = "The senders on whose next message the rules fail")))))]
+pub(super) async fn prepare(
+    State(gateway): State<Arc<Gateway>>,
+    Path(name): Path<ChainName>,
+    Query(options): Query<Options>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (gateway, arrived) = (gateway.serving(&name)?, Instant::now());
+    let (body, upload) = receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize).await?;
+    let make = gateway.across(|gateway| {
+        let (options, body) = (options.clone(), body.clone());
+        Box::pin(async move { gateway.make(options, body, (arrived, caller)).await })
+    });
+    let Made { bundle, headers } = upload.hold(make).await??;
+    Ok((axum::response::AppendHeaders(headers), send(&gateway.limits, bundle)?).into_response())
+}
+
+impl Gateway {
+    async fn make(
+        &self,
+        options: Options,
+        body: Bytes,
+        (arrived, caller): (Instant, Caller),
+    ) -> Result<Made, Problem> {
+        self.catch_up().await;
+        if self.ledger.borrow().may_be_overtaken(arrived) {
+            tokio::try_join!(self.confirm(arrived), self.relay_time(0))?;
+        }
+        let (terms, parent) = self.place(options.parent).await?;
+        let mut made = match self.child_of(parent).await? {
+            Some(child) => self.made_before(child, parent, body, caller).await?,
+            None => self.make_anew(&terms, parent, options, body).await?,
+        };
+        made.headers.push(("lattice-parent", parent.id.to_string()));
+        Ok(made)
+    }
+
+    /// A retry must not look like a rival of its own first try.
+    async fn made_before(
+        &self,
+        child: BlockStatus,
+        parent: Tip,
+        body: Bytes,
+        caller: Caller,
+    ) -> Result<Made, Problem> {
+        let Some(mail) = &child.header.mail else {
+            return Ok(Made { bundle: body, ..Made::default() });
+        };
+        if child.parent != parent.id || mail.body != blocking(move || Mail::hash_of(&body)).await {
+            let BlockStatus { number, id, stage, .. } = child;
+            return Err(Code::WrongParent
+                .because(format!("the chain's block {number} is another: {id}, now {stage}")));
+        }
+        let bundle = self.bundle(child.id, caller).await?;
+        let made =
+            blocking(move || Ok(Made::new(bundle.clone(), child.head, &Opened::new(&bundle)?)));
+        made.await.map_err(|flaw: lattice_mail::Flaw| Code::InvalidBlock.because(flaw))
+    }
+
+    async fn make_anew(
+        &self,
+        terms: &ChainInfo,
+        parent: Tip,
+        options: Options,
+        body: Bytes,
+    ) -> Result<Made, Problem> {
+        // A block that this disk has lost may be the first try.
+        self.ledger.borrow().may_sign()?;
+        let (number, hash) = (parent.number + 1, terms.rules_at(parent.number + 1).hash);
+        let (rules, mailbox) =
+            tokio::try_join!(self.rules_soon(number, hash), self.mailbox_of(parent))?;
+        if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
+            let empty =
+                || Code::EmptyBundle.because("the chain has no mail, so the body may not be empty");
+            return Some(Made { bundle: body, ..Made::default() })
+                .filter(|it| !it.bundle.is_empty())
+                .ok_or_else(empty);
+        }
+        let time_ms =
+            options.time_ms.unwrap_or(self.relay_time(mailbox.time_ms).await?.max(mailbox.time_ms));
+        if time_ms < mailbox.time_ms.max(1) {
+            return Err(wrong(lattice_mail::Flaw::TimeFalls(mailbox.time_ms.max(1))));
+        }
+        let offer = match options.take {
+            Some(take) => Err(self.take(take, &mailbox).await?),
+            None => Ok(self.offer(terms, parent, &mailbox).await),
+        };
+        let (limits, cpu_ms) = (rules.limits, terms.allowance.reservation.cpu_ms);
+        let block = Preparation { rules, parent_head: parent.head, mailbox, time_ms, body, cpu_ms };
+        let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
+        let run = blocking(move || {
+            let _turn = turn;
+            match offer {
+                Ok(offer) => block.with_most(client.runner(), offer),
+                Err(letters) => block.with_all(client.runner(), letters),
+            }
+        });
+        let Prepared { bundle, opened, head, at_fault } = run.await?;
+        for (from, reason) in at_fault {
+            let number = opened.envelope.mailbox.received(&from);
+            tracing::warn!(%from, number, reason, "the rules fail on a message, so its sender is set aside");
+            self.office
+                .aside
+                .lock()
+                .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
+        }
+        let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
+        let mut made = Made::new(bundle, head, &opened);
+        made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
+        self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)
+    }
+
+    async fn take(&self, Take(counts): Take, mailbox: &Mailbox) -> Result<Vec<Letter>, Problem> {
+        let (piles, epochs) = (self.office.held.borrow().piles.clone(), self.epochs());
+        let wanted = Vec::from_iter(
+            counts.into_iter().map(|(from, count)| (mailbox.received(&from), from, count)),
+        );
+        let letter = move |(first, from, count): (u64, ChainName, u64)| {
+            let pile = piles.get(&from).cloned().unwrap_or_default();
+            let ready = pile.reach(first, &epochs) - first;
+            match pile.letter(first..first + count, &epochs) {
+                None if count > 0 => {
+                    Some(Err(wrong(format!("{ready} messages from {from} are ready, not {count}"))))
+                }
+                letter => letter.map(Ok),
+            }
+        };
+        blocking(move || wanted.into_iter().filter_map(letter).collect()).await
+    }
+}

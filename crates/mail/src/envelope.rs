@@ -1,0 +1,255 @@
+//! R21: the front of a bundle with mail. Anybody can read it, without running the sender's rules.
+
+use crate::{Finality, Flaw, Letter, Mailbox};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lattice_protocol::{
+    ChainName, Header, MAX_NEW_RECEIVERS, MAX_RECEIVERS, Mail, PartCount, encode, read_at_most,
+};
+use lattice_rules_sdk::mail::{self as rules, Desk, Inbox, MAX_SENT_TO_ONE, Message, Outbox};
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+
+const _: () = assert!(
+    MAX_RECEIVERS == rules::MAX_RECEIVERS && MAX_NEW_RECEIVERS == rules::MAX_NEW_RECEIVERS,
+    "a header has room for whatever rules can send"
+);
+
+pub const MAX_LETTERS: usize = 128;
+/// The messages of all of a block's letters.
+pub const MAX_TAKEN: usize = 32_768;
+
+/// Lets a gateway tell a prepared bundle from a body. Validators go by the header.
+const MARK: [u8; 16] = *b"\0lattice mail 1\0";
+
+/// What an envelope takes of its block's limits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub bytes: usize,
+    pub letters: usize,
+    /// Taken or sent.
+    pub messages: usize,
+}
+
+impl Cost {
+    pub fn fuel(self) -> u64 {
+        1_000_000 * self.letters as u64 + 2 * self.bytes as u64
+    }
+
+    /// What counts against the block's declared time, whether or not a checker knew the proofs.
+    pub fn time(self) -> Duration {
+        Duration::from_nanos(
+            (3_000_000 * self.letters + 1000 * self.messages + 2 * self.bytes) as u64,
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Payloads(#[borsh(deserialize_with = "read_at_most::<MAX_SENT_TO_ONE, _, _>")] Vec<Bytes>);
+
+/// What the rules have done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Deeds {
+    #[borsh(deserialize_with = "read_at_most::<MAX_RECEIVERS, _, _>")]
+    sent: BTreeMap<ChainName, Payloads>,
+    #[borsh(deserialize_with = "read_at_most::<MAX_LETTERS, _, _>")]
+    skipped: BTreeMap<ChainName, u64>,
+    max_age_ms: Option<NonZeroU32>,
+}
+
+impl From<Outbox> for Deeds {
+    fn from(Outbox { sent, skipped, max_age_ms }: Outbox) -> Self {
+        let sent = sent.into_iter().filter_map(|(to, payloads)| {
+            Some((to.parse().ok()?, Payloads(payloads.into_iter().map(Bytes::from).collect())))
+        });
+        let skipped =
+            skipped.into_iter().filter_map(|(from, count)| Some((from.parse().ok()?, count)));
+        Self { sent: sent.collect(), skipped: skipped.collect(), max_age_ms }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Envelope {
+    /// The parent's.
+    pub mailbox: Mailbox,
+    pub time_ms: u64,
+    /// In the order of their senders' names.
+    #[borsh(deserialize_with = "read_at_most::<MAX_LETTERS, _, _>")]
+    pub letters: Vec<Letter>,
+    deeds: Deeds,
+}
+
+impl Envelope {
+    /// For a block whose rules have yet to run.
+    pub fn new(mailbox: Mailbox, time_ms: u64, mut letters: Vec<Letter>) -> Self {
+        letters.sort_by(|one, other| one.sender().cmp(other.sender()));
+        Self { mailbox, time_ms, letters, deeds: Deeds::default() }
+    }
+
+    /// Records what the rules have done. An empty letter goes, unless they needed it.
+    pub fn record(&mut self, outbox: Outbox) {
+        self.deeds = outbox.into();
+        let Deeds { sent, skipped, .. } = &self.deeds;
+        self.letters.retain(|letter| {
+            let from = letter.sender();
+            let opens = sent.contains_key(from) && !self.mailbox.rows.contains_key(from);
+            !letter.messages.is_empty() || skipped.contains_key(from) || opens
+        });
+    }
+
+    pub fn verify(
+        &self,
+        validator_set: &lattice_protocol::ValidatorSet,
+        to: &ChainName,
+    ) -> Result<(), Flaw> {
+        self.letters.iter().try_for_each(|letter| letter.verify(validator_set, to))
+    }
+
+    pub fn agrees_with(&self, outbox: Outbox) -> Result<(), Flaw> {
+        (self.deeds == outbox.into()).then_some(()).ok_or(Flaw::Outbox)
+    }
+
+    /// The bundle.
+    pub fn before(&self, body: &[u8]) -> Bytes {
+        [&encode(&(MARK, self)), body].concat().into()
+    }
+
+    pub fn is_before(bundle: &[u8]) -> bool {
+        bundle.starts_with(&MARK)
+    }
+
+    fn taken(&self) -> usize {
+        self.letters.iter().map(|letter| letter.messages.len()).sum()
+    }
+
+    pub fn cost(&self) -> Cost {
+        Cost {
+            bytes: borsh::object_length(&(MARK, self)).expect("it is in memory"),
+            letters: self.letters.len(),
+            messages: self.taken() + self.deeds.sent.values().map(|all| all.0.len()).sum::<usize>(),
+        }
+    }
+
+    /// What the rules' host functions work on.
+    pub fn desk(&self) -> Desk {
+        let mut inbox = Inbox::default();
+        for (peer, row) in &self.mailbox.rows {
+            inbox.peers.insert(peer.to_string(), row.received..row.received);
+        }
+        for letter in &self.letters {
+            let (from, received) =
+                (letter.sender().to_string(), self.mailbox.received(letter.sender()));
+            inbox.messages.extend(letter.numbers().zip(&letter.messages).map(
+                |(number, payload)| Message {
+                    from: from.clone(),
+                    number,
+                    payload: payload.to_vec(),
+                },
+            ));
+            inbox.peers.insert(from, received..letter.source.sent().max(received));
+        }
+        Desk::new(inbox, self.time_ms)
+    }
+
+    fn next_mailbox(&self) -> Result<Mailbox, Flaw> {
+        if self.time_ms < self.mailbox.time_ms {
+            return Err(Flaw::TimeFalls(self.mailbox.time_ms));
+        } else if !self.letters.is_sorted_by(|one, next| one.sender() < next.sender()) {
+            return Err(Flaw::Order);
+        } else if self.taken() > MAX_TAKEN {
+            return Err(Flaw::TooMany);
+        } else if self.opens().count() > MAX_NEW_RECEIVERS {
+            return Err(Flaw::Outbox);
+        }
+        let mut rows = self.mailbox.rows.clone();
+        for letter in &self.letters {
+            let (from, first) = (letter.sender().clone(), letter.numbers().start);
+            let next = &mut rows.entry(from.clone()).or_default().received;
+            if !letter.messages.is_empty() && first != *next {
+                return Err(Flaw::OutOfTurn { from, first, next: *next });
+            }
+            *next += letter.messages.len() as u64;
+        }
+        for (from, count) in &self.deeds.skipped {
+            let row = rows.entry(from.clone()).or_default();
+            row.received = row.received.max(*count);
+        }
+        for (to, Payloads(payloads)) in &self.deeds.sent {
+            let log = &mut rows.entry(to.clone()).or_default().sent;
+            payloads.iter().for_each(|payload| log.push(payload));
+        }
+        Ok(Mailbox { time_ms: self.time_ms, rows })
+    }
+
+    pub fn receivers(&self) -> impl Iterator<Item = &ChainName> {
+        self.deeds.sent.keys()
+    }
+
+    fn opens(&self) -> impl Iterator<Item = &ChainName> {
+        self.receivers().filter(|to| {
+            !self.mailbox.rows.contains_key(to) && self.letters.iter().all(|it| it.sender() != *to)
+        })
+    }
+}
+
+/// A bundle with mail, taken apart. Neither its letters nor its rules are checked yet.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    pub envelope: Envelope,
+    /// What the rules get.
+    pub body: Bytes,
+    /// After the block.
+    pub mailbox: Mailbox,
+}
+
+impl Opened {
+    pub fn new(bundle: &Bytes) -> Result<Self, Flaw> {
+        Self::within(bundle, u64::MAX)
+    }
+
+    /// Nothing is hashed before it is paid for.
+    fn within(bundle: &Bytes, limit: u64) -> Result<Self, Flaw> {
+        let mut rest = bundle.strip_prefix(&MARK).ok_or(Flaw::Malformed)?;
+        let envelope = Envelope::deserialize(&mut rest).map_err(|_| Flaw::Malformed)?;
+        let cost = envelope.cost().fuel();
+        if cost > limit {
+            return Err(Flaw::Fuel { cost, limit });
+        }
+        let body = bundle.slice(bundle.len() - rest.len()..);
+        Ok(Self { mailbox: envelope.next_mailbox()?, envelope, body })
+    }
+
+    /// The first step of R21. A checker then verifies each letter, and runs the rules on the body.
+    pub fn checked(header: &Header, bundle: &Bytes, fuel_limit: u64) -> Result<Self, Flaw> {
+        if header.parts != PartCount::ONE {
+            return Err(Flaw::Parts);
+        }
+        let opened = Self::within(bundle, fuel_limit)?;
+        (header.mail.as_deref() == Some(&opened.mail())).then_some(opened).ok_or(Flaw::Header)
+    }
+
+    /// What its header must say.
+    pub fn mail(&self) -> Mail {
+        let Envelope { mailbox: parent, time_ms, letters, deeds } = &self.envelope;
+        Mail {
+            parent_mailbox: parent.root(),
+            mailbox: self.mailbox.root(),
+            body: Mail::hash_of(&self.body),
+            time_ms: *time_ms,
+            until_ms: deeds.max_age_ms.map(|age_ms| time_ms.saturating_add(age_ms.get().into())),
+            epoch: letters.iter().map(|letter| letter.source.finality.epoch).min(),
+            opens: self.envelope.opens().cloned().collect(),
+            to: self.envelope.receivers().map(ChainName::tag).collect(),
+        }
+    }
+
+    /// All that this block sends to `to`, unless its mailbox has no such row.
+    pub fn letter(&self, to: &ChainName, finality: Finality) -> Option<Letter> {
+        let Envelope { mailbox: parent, deeds, .. } = &self.envelope;
+        Some(Letter {
+            source: self.mailbox.source(to, finality)?,
+            before: parent.rows.get(to).map(|row| row.sent.clone()).unwrap_or_default(),
+            messages: deeds.sent.get(to).map(|payloads| payloads.0.clone()).unwrap_or_default(),
+            after: Vec::new(),
+        })
+    }
+}
