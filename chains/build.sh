@@ -1,5 +1,5 @@
 #!/bin/bash
-# Rebuilds chains/payments/payments.wasm and payments-v2.wasm.
+# Rebuilds the modules in chains/payments.
 #
 #   chains/build.sh            with a Rust that has the target: rustup target add wasm32-unknown-unknown
 #   chains/build.sh --debian   without it, on Debian 12: unpacks Debian's rustc-web under chains/target
@@ -40,4 +40,5 @@ build() {
 }
 build payments.wasm ""
 build payments-v2.wasm v2
+build payments-partners.wasm partners
 ls -l payments/*.wasm

@@ -9,6 +9,7 @@
 
 extern crate alloc;
 
+mod abroad;
 mod accounts;
 mod state;
 mod transfer;
@@ -18,11 +19,14 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_rules_sdk::{Head, Part, crypto, export_rules};
 
+pub use abroad::{Abroad, Arrival, Note, Partners, Route, validate_abroad};
 pub use accounts::{Account, Accounts, Address};
 pub use state::State;
 pub use transfer::Transfer;
 
-#[cfg(not(feature = "v2"))]
+#[cfg(feature = "partners")]
+export_rules!(validate_abroad);
+#[cfg(not(any(feature = "v2", feature = "partners")))]
 export_rules!(parts: validate_part);
 #[cfg(feature = "v2")]
 export_rules!(parts: validate_part_v2);
@@ -57,6 +61,12 @@ pub enum Error {
     Overdrawn,
     #[error("the amount is too large")]
     TooLarge,
+    #[error("the payee's chain is not one of this chain's partners")]
+    NoPartner,
+    #[error("the block has other messages or another time than it says")]
+    WrongMail,
+    #[error(transparent)]
+    Unsent(#[from] lattice_rules_sdk::mail::Unsent),
 }
 
 /// The first version of the rules.

@@ -29,14 +29,19 @@ impl State {
         self.apply_signed(transfer)
     }
 
-    /// The same, where another checks the signature.
-    pub(crate) fn apply_signed(&mut self, transfer: &Transfer) -> Result<(), Error> {
+    /// The payer's account after a transfer.
+    pub(crate) fn debited(&self, transfer: &Transfer) -> Result<Account, Error> {
         let sender = self.accounts.get(&transfer.from)?;
         if transfer.nonce != sender.nonce {
             return Err(Error::WrongNonce);
         }
         let balance = sender.balance.checked_sub(transfer.amount).ok_or(Error::Overdrawn)?;
-        let sender = Account { balance, nonce: sender.nonce + 1 };
+        Ok(Account { balance, nonce: sender.nonce + 1 })
+    }
+
+    /// As [`Self::apply`], where another checks the signature.
+    pub(crate) fn apply_signed(&mut self, transfer: &Transfer) -> Result<(), Error> {
+        let sender = self.debited(transfer)?;
         let to_self = transfer.to == transfer.from;
         let mut payee = if to_self { sender } else { self.accounts.get(&transfer.to)? };
         payee.balance = payee.balance.checked_add(transfer.amount).ok_or(Error::TooLarge)?;

@@ -3,6 +3,9 @@
 #[path = "../../executor/tests/generated/modules.rs"]
 mod modules;
 
+#[path = "agreement/mail.rs"]
+mod mail;
+
 use lattice_compiler::CRANELIFT;
 use lattice_executor::{
     Fault, Invalid, Limits, Outcome, Part, Parts, Program, Slices,
@@ -20,17 +23,17 @@ fn agreed(wasm: &[u8], name: &str) -> Option<Outcome> {
 fn agreed_in_parts(wasm: &[u8], name: &str, parts: u8) -> Option<Outcome> {
     let program = Program::prepare(wasm, LIMITS).ok()?;
     let interpreted = program.start_parts([1; 32], &"bundle".into(), parts).finish(1);
-    let compiled = Parts::new(parts, |part| Compiled(wasm, part)).finish(parts.into());
+    let compiled = Parts::new(parts, |part| Compiled(wasm, part, None)).finish(parts.into());
     assert_eq!(compiled, interpreted, "{name}");
     Some(compiled.expect(name))
 }
 
-struct Compiled<'a>(&'a [u8], Part);
+struct Compiled<'a>(&'a [u8], Part, Option<&'a lattice_executor::Mail>);
 
 impl Slices for Compiled<'_> {
     #[allow(unsafe_code)]
     fn step(&mut self) -> Option<Result<Outcome, Fault>> {
-        let Self(wasm, part) = *self;
+        let Self(wasm, part, mail) = *self;
         let run = || {
             // SAFETY: the code comes straight from the compiler.
             let program = unsafe { (CRANELIFT.load)(&(CRANELIFT.compile)(wasm)?, LIMITS) }?;
@@ -39,7 +42,7 @@ impl Slices for Compiled<'_> {
                 bundle: &mut &b"bundle"[..],
                 bundle_bytes: 6,
                 part,
-                mail: None,
+                mail: mail.cloned(),
             })
         };
         let thread = thread::Builder::new().stack_size(Compiler::STACK_BYTES);

@@ -1,5 +1,9 @@
 //! The chain as its gateway shows it. The gateway verifies proofs and bundles, so we trust it.
 
+mod mail;
+
+pub use mail::Inbox;
+
 use std::time::Duration;
 
 use lattice_protocol::BlockId;
@@ -83,7 +87,8 @@ impl Gateway {
                 Some(bundle) => bundle,
                 None if missing.len() as u64 >= number => return Err(Error::OtherChain),
                 None => {
-                    let bundle = self.get(&format!("blocks/{id}/bundle")).await?.bytes().await?;
+                    let bundle =
+                        self.get(&format!("blocks/{id}/bundle?body=true")).await?.bytes().await?;
                     id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
                     bundle.into()
                 }
@@ -116,6 +121,7 @@ impl Gateway {
         head: [u8; 32],
         bundle: Vec<u8>,
     ) -> Result<Status, Error> {
+        let bundle = self.prepare(parent, bundle).await?;
         let (chain, parent, head) = (&self.chain, &parent.id, hex::encode(head));
         let path = format!("chains/{chain}/blocks?wait=final&parent={parent}&head={head}");
         for _ in 0..TRIES {

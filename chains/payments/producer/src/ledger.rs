@@ -7,7 +7,10 @@ use sha2::{Digest, Sha256};
 
 use crate::Error;
 use crate::files::{self, Existing};
-use crate::rules::{self, Account, Accounts, Address, Bundle, State, Transfer};
+use crate::rules::{
+    self, Abroad, Account, Accounts, Address, Arrival, Bundle, Note, Partners, Route, State,
+    Transfer,
+};
 use crate::wallet::{self, SigningKey};
 
 const WHOLE: &str = "a ledger hides no account";
@@ -17,6 +20,9 @@ const WHOLE: &str = "a ledger hides no account";
 pub struct Ledger {
     state: State,
     last_transfer: Option<Transfer>,
+    /// In the file they follow the rest, if the chain has any.
+    #[borsh(skip)]
+    partners: Option<Partners>,
 }
 
 impl Ledger {
@@ -31,7 +37,16 @@ impl Ledger {
             let balance = balance.ok_or(rules::Error::TooLarge)?;
             accounts.set(address, Account { balance, nonce: 0 })?;
         }
-        Ok(Self { state: State { currency, accounts }, last_transfer: None })
+        Ok(Self { state: State { currency, accounts }, last_transfer: None, partners: None })
+    }
+
+    /// The same for a chain that pays others. Money then comes and goes only through those.
+    ///
+    /// # Errors
+    /// As [`Self::found`].
+    pub fn with_partners(partners: Partners, funds: &[(Address, u64)]) -> Result<Self, Error> {
+        let ledger = Self::found(partners.currency(), funds)?;
+        Ok(Self { partners: Some(partners), ..ledger })
     }
 
     /// The chain's head in this state.
@@ -57,10 +72,53 @@ impl Ledger {
 
     /// The bundle of a block with these transfers, whether or not the rules will accept them.
     pub fn bundle(&self, transfers: Vec<Transfer>) -> Vec<u8> {
-        let touched = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+        self.body(transfers, self.abroad().ok())
+    }
+
+    /// The body of a block that pays an account on another chain.
+    ///
+    /// # Errors
+    /// If this chain has no partners.
+    pub fn remittance(
+        &self,
+        key: &SigningKey,
+        route: Route,
+        to: Address,
+        amount: u64,
+    ) -> Result<Vec<u8>, Error> {
+        let nonce = self.account(&wallet::address(key)).nonce;
+        let transfer =
+            Transfer::sign(key, &route.currency(&self.state.currency), to, amount, nonce);
+        Ok(self.body(
+            Vec::new(),
+            Some(Abroad { remittances: vec![(route, transfer)], ..self.abroad()? }),
+        ))
+    }
+
+    /// The body of a block that takes these messages at this time.
+    ///
+    /// # Errors
+    /// If this chain has no partners.
+    pub fn reception(&self, arrivals: Vec<Arrival>, time_ms: u64) -> Result<Vec<u8>, Error> {
+        Ok(self
+            .body(Vec::new(), Some(Abroad { arrivals, time_ms: Some(time_ms), ..self.abroad()? })))
+    }
+
+    fn abroad(&self) -> Result<Abroad, rules::Error> {
+        let partners = self.partners.clone().ok_or(rules::Error::NoPartner)?;
+        Ok(Abroad { partners, time_ms: None, arrivals: Vec::new(), remittances: Vec::new() })
+    }
+
+    fn body(&self, transfers: Vec<Transfer>, abroad: Option<Abroad>) -> Vec<u8> {
+        let mut touched = Vec::from_iter(transfers.iter().flat_map(|it| [it.from, it.to]));
+        if let Some(Abroad { arrivals, remittances, .. }) = &abroad {
+            let notes = arrivals.iter().filter_map(|(_, note)| *note);
+            touched.extend(notes.map(|(Note::Pay { to, .. } | Note::Refund { to, .. })| to));
+            touched.extend(remittances.iter().map(|(_, transfer)| transfer.from));
+        }
         let accounts = self.state.accounts.witness(touched);
         let witness = State { currency: self.state.currency, accounts };
-        borsh::to_vec(&Bundle { witness, transfers }).expect("writing to memory cannot fail")
+        followed_by(&Bundle { witness, transfers }, abroad.as_ref())
     }
 
     /// The ledger after a block.
@@ -68,7 +126,7 @@ impl Ledger {
     /// # Errors
     /// If the block is not valid on this ledger's head.
     pub fn after(&self, bundle: &[u8]) -> Result<Self, Error> {
-        let bundle: Bundle = borsh::from_slice(bundle).map_err(|_| rules::Error::Malformed)?;
+        let (bundle, abroad) = Bundle::read(bundle)?;
         if bundle.witness.head() != self.head() {
             return Err(rules::Error::WrongWitness.into());
         }
@@ -77,18 +135,23 @@ impl Ledger {
             next.state.apply(&transfer)?;
             next.last_transfer = Some(transfer);
         }
+        if let Some(mut abroad) = abroad {
+            next.state.settle(&abroad)?;
+            next.last_transfer = abroad.remittances.pop().map(|(_, it)| it).or(next.last_transfer);
+        }
         Ok(next)
     }
 
     /// The head that a bundle starts from.
     pub(crate) fn head_before(bundle: &[u8]) -> Option<[u8; 32]> {
-        Some(borsh::from_slice::<Bundle>(bundle).ok()?.witness.head())
+        Some(Bundle::read(bundle).ok()?.0.witness.head())
     }
 
     /// The head that a valid bundle leads to. Its own witness is enough to tell.
     pub(crate) fn head_after(bundle: &[u8]) -> Option<[u8; 32]> {
-        let Bundle { mut witness, transfers } = borsh::from_slice(bundle).ok()?;
+        let (Bundle { mut witness, transfers }, abroad) = Bundle::read(bundle).ok()?;
         transfers.iter().try_for_each(|transfer| witness.apply(transfer)).ok()?;
+        abroad.iter().try_for_each(|abroad| witness.settle(abroad).map(drop)).ok()?;
         Some(witness.head())
     }
 
@@ -100,7 +163,11 @@ impl Ledger {
         files::read(path, |bytes| {
             let parts = bytes.split_last_chunk::<32>();
             let sound = parts.filter(|(body, checksum)| Sha256::digest(body)[..] == checksum[..]);
-            let ledger = sound.and_then(|(body, _)| borsh::from_slice::<Self>(body).ok());
+            let ledger = sound.and_then(|(mut body, _)| {
+                let ledger = Self::deserialize(&mut body).ok()?;
+                let partners = (!body.is_empty()).then(|| borsh::from_slice(body));
+                Some(Self { partners: partners.transpose().ok()?, ..ledger })
+            });
             let ledger = ledger.filter(|ledger| is_whole(&ledger.state.accounts));
             ledger.ok_or_else(|| std::io::Error::other("not a ledger, or a damaged one"))
         })
@@ -123,9 +190,14 @@ impl Ledger {
     }
 
     fn write(&self, path: &Path, existing: Existing) -> Result<(), Error> {
-        let body = borsh::to_vec(self).expect("writing to memory cannot fail");
+        let body = followed_by(self, self.partners.as_ref());
         files::write(path, &[&body[..], &Sha256::digest(&body)[..]].concat(), existing)
     }
+}
+
+fn followed_by(first: &impl BorshSerialize, rest: Option<&impl BorshSerialize>) -> Vec<u8> {
+    let bytes = rest.map_or_else(|| borsh::to_vec(first), |rest| borsh::to_vec(&(first, rest)));
+    bytes.expect("writing to memory cannot fail")
 }
 
 fn is_whole(accounts: &Accounts) -> bool {

@@ -14,7 +14,7 @@ mod receipt;
 mod store;
 pub mod wallet;
 
-pub use gateway::{Gateway, Status, Tip};
+pub use gateway::{Gateway, Inbox, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
 pub use receipt::{BadReceipt, Payment, Receipt};
@@ -24,6 +24,8 @@ pub use store::Store;
 pub const MODULE: &[u8] = include_bytes!("../../payments.wasm");
 /// Their second version, which caps each transfer.
 pub const MODULE_V2: &[u8] = include_bytes!("../../payments-v2.wasm");
+/// The rules that also pay other chains.
+pub const MODULE_PARTNERS: &[u8] = include_bytes!("../../payments-partners.wasm");
 
 /// What can go wrong for the producer.
 #[derive(Debug, thiserror::Error)]

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use lattice_executor::Invalid;
 use lattice_mail::{Envelope, Letter, Mailbox, Offer, Opened};
 use lattice_protocol::{ChainName, Head, Rules};
-use std::time::{Duration, Instant};
+use std::cell::Cell;
 
-/// After so long, a search for the messages at fault ends with what it has found to work.
-const SEARCH_TIME: Duration = Duration::from_secs(2);
+/// After so many runs, no further sender is looked for, and the block takes what is known to work.
+const MOST_RUNS: usize = 32;
 
 /// A block that lacks its envelope.
 pub struct Preparation {
@@ -57,11 +57,15 @@ impl Preparation {
     /// The same, and if the rules fail, it finds the first message that makes them. That sender's
     /// messages end there, and the other senders' are tried again.
     pub fn with_most(&self, runner: &Runner, mut offer: Offer) -> Result<Prepared, RunError> {
-        let attempt = |offer: &Offer, turns| match self.with_all(runner, offer.first(turns)) {
-            Err(fault @ RunError::Fault(_)) => Err(fault),
-            verdict => Ok(verdict),
+        let runs = Cell::new(0);
+        let attempt = |offer: &Offer, turns| {
+            runs.update(|runs| runs + 1);
+            match self.with_all(runner, offer.first(turns)) {
+                Err(fault @ RunError::Fault(_)) => Err(fault),
+                verdict => Ok(verdict),
+            }
         };
-        let (began, mut at_fault, mut best, mut good) = (Instant::now(), Vec::new(), None, 0);
+        let (mut at_fault, mut best, mut good) = (Vec::new(), None, 0);
         loop {
             let mut bad = offer.turns.len();
             let mut why = match attempt(&offer, bad)? {
@@ -76,8 +80,11 @@ impl Preparation {
                 // The body itself may be at fault.
                 None => attempt(&offer, 0)?.map_err(|_| why.clone())?,
             };
+            // Most faults are in a sender's first message, so the steps begin small.
+            let mut step = 1;
             while bad - good > 1 {
-                let middle = good.midpoint(bad);
+                let middle = usize::midpoint(good, bad).min(good + step);
+                step *= 2;
                 match attempt(&offer, middle)? {
                     Ok(prepared) => (good, passing) = (middle, prepared),
                     Err(error) => (bad, why) = (middle, error),
@@ -93,7 +100,7 @@ impl Preparation {
                 }
                 offer.letters.remove(&from);
             }
-            if began.elapsed() > SEARCH_TIME {
+            if runs.get() > MOST_RUNS {
                 return Ok(Prepared { at_fault, ..passing });
             }
             best = Some(passing);

@@ -74,7 +74,16 @@ fn launch(
     let command = match plan.links {
         Some(links) => {
             let (data, place) = (data.clone(), layout.place(plan, at));
-            let orders = LinkedGateway { genesis, chain, key, data, listen, links, place };
+            let orders = LinkedGateway {
+                genesis,
+                chain,
+                key,
+                data,
+                listen,
+                links,
+                place,
+                senders: String::new(),
+            };
             vec![text(&rogue_program()?), "--gateway".into(), serde_json::to_string(&orders)?]
         }
         None => vec![

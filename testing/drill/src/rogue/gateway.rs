@@ -21,12 +21,14 @@ pub(crate) struct LinkedGateway {
     pub listen: SocketAddr,
     pub links: Links,
     pub place: Option<Place>,
+    /// As `lattice gateway --senders`.
+    pub senders: String,
 }
 
 /// Runs the gateway that a drill described, until it is killed.
 pub fn gateway(orders: &str) -> Result<()> {
     lattice_node::logs::init();
-    let LinkedGateway { genesis, chain, key, data, listen, links, place } =
+    let LinkedGateway { genesis, chain, key, data, listen, links, place, senders } =
         serde_json::from_str(orders).context("the gateway's orders are malformed")?;
     let validator_set = ValidatorSet::from_json(&fs::read(genesis)?)?;
     let producer = keyfile::read(&key, None)?;
@@ -34,7 +36,7 @@ pub fn gateway(orders: &str) -> Result<()> {
         let link = Link::new(links, place);
         let client = Client::over(validator_set.clone(), || link.carrier());
         let (token, force_block, archive) = Default::default();
-        let senders = Default::default();
+        let senders = senders.parse()?;
         let config = lattice_gateway::Config {
             validator_set,
             chain,

@@ -1,0 +1,69 @@
+//! The two requests that a chain with mail needs beside the others.
+
+use std::collections::BTreeMap;
+
+use reqwest::Method;
+use serde::Deserialize;
+
+use super::{Gateway, Tip, send};
+use crate::Error;
+use crate::rules::{Arrival, Bundle};
+
+/// Each message may need a refund, and a block sends to so many chains, and so many messages to each.
+const MOST_SENDERS: usize = 32;
+const MOST_FROM_ONE: usize = 1024;
+
+/// What the next block can take.
+pub struct Inbox {
+    /// Relay time.
+    pub time_ms: u64,
+    /// In the order in which the rules get them.
+    pub arrivals: Vec<Arrival>,
+}
+
+#[derive(Deserialize)]
+struct Waiting {
+    time_ms: u64,
+    messages: Vec<Message>,
+}
+
+#[derive(Deserialize)]
+struct Message {
+    from: String,
+    #[serde(with = "hex")]
+    payload: Vec<u8>,
+}
+
+impl Gateway {
+    /// Waits so long for a message that no block up to `parent` has taken.
+    ///
+    /// # Errors
+    /// If the gateway fails.
+    pub async fn inbox(&self, parent: &Tip, wait_ms: u64) -> Result<Inbox, Error> {
+        let path = format!("chains/{}/inbox?parent={}&wait_ms={wait_ms}", self.chain, parent.id);
+        let Waiting { time_ms, messages } = self.get(&path).await?.json().await?;
+        let mut senders = Vec::from_iter(messages.chunk_by(|one, next| one.from == next.from));
+        while senders.len() > MOST_SENDERS {
+            senders.remove(rand::random_range(..senders.len()));
+        }
+        let taken = senders.into_iter().flat_map(|all| all.iter().take(MOST_FROM_ONE));
+        let arrivals = taken.map(|it| (it.from.clone(), borsh::from_slice(&it.payload).ok()));
+        Ok(Inbox { time_ms, arrivals: arrivals.collect() })
+    }
+
+    /// The bundle for a body. If an earlier try has handed that body in, it is the same bundle.
+    pub(super) async fn prepare(&self, parent: &Tip, body: Vec<u8>) -> Result<Vec<u8>, Error> {
+        let Ok((_, Some(abroad))) = Bundle::read(&body) else { return Ok(body) };
+        let mut counts = BTreeMap::new();
+        abroad.arrivals.iter().for_each(|(from, _)| *counts.entry(from).or_insert(0) += 1);
+        let take =
+            Vec::from_iter(counts.iter().map(|(from, count)| format!("{from}:{count}"))).join(",");
+        let time = abroad.time_ms.map(|ms| format!("&time_ms={ms}")).unwrap_or_default();
+        let path = format!("chains/{}/prepare?parent={}&take={take}{time}", self.chain, parent.id);
+        Ok(send(|| self.request(Method::POST, &path).body(body.clone()))
+            .await?
+            .bytes()
+            .await?
+            .into())
+    }
+}

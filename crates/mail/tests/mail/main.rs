@@ -1,0 +1,7 @@
+//! Messages from end to end but for the network: real rules, proofs, verdicts and relay chain.
+
+mod crowds;
+mod forgeries;
+mod piles;
+mod rules;
+mod world;
