@@ -455,11 +455,11 @@ class Net:
             raise RuntimeError(done)
         self.chains.append(chain)
 
-    def gateway(self, chain, key="a"):
+    def gateway(self, chain, key="a", options=()):
         name = f"g-{chain}" + (f"-{key}" if key != "a" else "")
         home, port = self.folder / name, 18200 + len(self.gateways)
         home.mkdir()
-        command = [LATTICE, "gateway", "--genesis", self.genesis, "--chain", chain, "--key", str(self.folder / f"{key}.key")]
+        command = [LATTICE, "gateway", "--genesis", self.genesis, "--chain", chain, "--key", str(self.folder / f"{key}.key"), *options]
         server = Server(self, name, port, home, command + ["--data", str(home / "data"), "--listen", f"{self.host}:{port}"])
         server.chain = chain
         self.gateways.append(server)

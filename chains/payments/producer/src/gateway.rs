@@ -81,6 +81,7 @@ impl Gateway {
         let Tip { number, mut id, mut head } = self.tip().await?;
         let mut on_disk = store.reachable()?;
         let mut missing = Vec::new();
+        let only_body = if store.ledger().abroad().is_ok() { "?body=true" } else { "" };
         while head != hex::encode(store.ledger().head()) {
             // The parent of a block on disk is on disk too, or is the ledger. So it needs no id.
             let bundle = match on_disk.remove(&head) {
@@ -88,7 +89,7 @@ impl Gateway {
                 None if missing.len() as u64 >= number => return Err(Error::OtherChain),
                 None => {
                     let bundle =
-                        self.get(&format!("blocks/{id}/bundle?body=true")).await?.bytes().await?;
+                        self.get(&format!("blocks/{id}/bundle{only_body}")).await?.bytes().await?;
                     id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
                     bundle.into()
                 }

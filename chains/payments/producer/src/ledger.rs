@@ -104,7 +104,7 @@ impl Ledger {
             .body(Vec::new(), Some(Abroad { arrivals, time_ms: Some(time_ms), ..self.abroad()? })))
     }
 
-    fn abroad(&self) -> Result<Abroad, rules::Error> {
+    pub(crate) fn abroad(&self) -> Result<Abroad, rules::Error> {
         let partners = self.partners.clone().ok_or(rules::Error::NoPartner)?;
         Ok(Abroad { partners, time_ms: None, arrivals: Vec::new(), remittances: Vec::new() })
     }
