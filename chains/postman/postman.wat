@@ -5,9 +5,9 @@
 ;;   N u32                 read the time, with this greatest age
 ;;
 ;; A name has its length in one byte before it, and numbers are little-endian. After the orders it
-;; receives every message. It traps on one that begins with "!", and spends over 6 x 10^7 fuel on one
-;; that begins with "~". Each time, each message as it is received, and at last the body's hash, goes
-;; into the head as sha256(head, that).
+;; receives every message. It traps on one that begins with "!", spends over 6 x 10^7 fuel on one that
+;; begins with "~", and answers ">name" with an empty message to that chain. Each time, each message
+;; as it is received, and at last the body's hash, goes into the head as sha256(head, that).
 (module
   (import "lattice" "sha256" (func $sha256 (param i32 i32 i32)))
   (import "lattice" "reject" (func $reject (param i32 i32)))
@@ -68,6 +68,8 @@
         (then
           (if (i32.eq (i32.load8_u (i32.const 112)) (i32.const 33)) (then (unreachable)))
           (if (i32.eq (i32.load8_u (i32.const 112)) (i32.const 126)) (then (call $burn)))
+          (if (i32.eq (i32.load8_u (i32.const 112)) (i32.const 62))
+            (then (drop (call $send (i32.const 113) (i32.sub (local.get $size) (i32.const 49)) (i32.const 0) (i32.const 0)))))
           (call $absorb (local.get $size))
           (br $messages))))
     (call $sha256 (local.get $body) (local.get $len) (i32.const 64))

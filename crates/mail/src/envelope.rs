@@ -184,7 +184,8 @@ impl Envelope {
         self.deeds.sent.keys()
     }
 
-    fn opens(&self) -> impl Iterator<Item = &ChainName> {
+    /// The receivers with which there has been no message yet.
+    pub fn opens(&self) -> impl Iterator<Item = &ChainName> {
         self.receivers().filter(|to| {
             !self.mailbox.rows.contains_key(to) && self.letters.iter().all(|it| it.sender() != *to)
         })

@@ -75,8 +75,12 @@ impl Receipt {
     /// If the bundle has no such transfer, or does not lead to the block's head.
     pub fn claim(&self) -> Result<Payment, BadReceipt> {
         let header = &self.proof.header;
-        let heads = Ledger::head_before(&self.bundle).zip(Ledger::head_after(&self.bundle));
-        let bundle = borsh::from_slice(&self.bundle).ok();
+        let mut body = self.bundle.clone().into();
+        if header.mail.is_some() {
+            body = lattice_mail::Opened::new(&body).map_err(|_| BadReceipt::NotPayments)?.body;
+        }
+        let heads = Ledger::head_before(&body).zip(Ledger::head_after(&body));
+        let bundle = Bundle::read(&body).ok().map(|(bundle, _)| bundle);
         let bundle = bundle.filter(|_| heads == Some((header.parent_head.0, header.head.0)));
         let Bundle { witness, transfers } = bundle.ok_or(BadReceipt::NotPayments)?;
         let transfer =

@@ -167,3 +167,76 @@ fn the_second_version_caps_a_transfer_and_keeps_the_state() {
     assert_eq!(under_v2, Ok(head));
     assert_eq!(both(1_001).1, Err(Error::TooLarge));
 }
+
+#[test]
+fn money_comes_only_from_partners_in_time_and_is_otherwise_sent_back() {
+    use lattice_executor::{Mail, mail};
+    use rules::{Note, Partners, Route};
+    let partners = Partners { salt: CURRENCY, chains: ["west".into()].into() };
+    let ledger = Ledger::with_partners(partners, &[(of(0), 100)]).unwrap();
+    let program = Program::prepare(lattice_payments::MODULE_PARTNERS, LIMITS).unwrap();
+    let run = |body: &[u8], messages: &[(&str, Vec<u8>)]| {
+        let message = |(from, payload): &(&str, Vec<u8>)| mail::Message {
+            from: from.to_string(),
+            number: 0,
+            payload: payload.clone(),
+        };
+        let inbox = mail::Inbox::from_iter(messages.iter().map(message));
+        let given = Mail { desk: mail::Desk::new(inbox.clone(), 50), fuel: 0 };
+        let outcome = program.start_with_mail(ledger.head(), body.to_vec().into(), given).finish(1);
+        let (native, sent) =
+            mail::with(inbox, 50, || rules::validate_abroad(&ledger.head(), body)).unwrap();
+        match (outcome.unwrap(), native) {
+            (Outcome::Head { head, outbox, .. }, Ok(expected)) => {
+                assert_eq!((head, &*outbox.unwrap()), (expected, &sent))
+            }
+            (outcome, native) => assert_eq!(
+                outcome,
+                Outcome::Invalid(Invalid::Rejected(native.unwrap_err().to_string()))
+            ),
+        }
+        let after = native.map(|_| ledger.after(body).unwrap())?;
+        assert_eq!(Ok(after.head()), native);
+        let notes = sent.sent.values().flatten().map(|it| borsh::from_slice::<Note>(it).unwrap());
+        Ok((after.account(&of(0)).balance, Vec::from_iter(notes)))
+    };
+    let pay = |amount, deadline_ms| Note::Pay { from: of(1), to: of(0), amount, deadline_ms };
+    let refund = |to, amount| Note::Refund { to: of(to), amount };
+    for (from, note, after) in [
+        ("west", Some(pay(7, Some(50))), (107, vec![])),
+        ("west", Some(pay(7, Some(49))), (100, vec![refund(1, 7)])),
+        ("west", Some(pay(u64::MAX, None)), (100, vec![refund(1, u64::MAX)])),
+        ("west", Some(refund(0, 7)), (107, vec![])),
+        ("west", None, (100, vec![])),
+        ("eve", Some(pay(7, None)), (100, vec![refund(1, 7)])),
+        ("eve", Some(refund(0, 7)), (100, vec![])),
+    ] {
+        let payload = note.map_or(b"junk".to_vec(), |note| borsh::to_vec(&note).unwrap());
+        let body = |time_ms| ledger.reception(vec![(from.into(), note)], time_ms).unwrap();
+        assert_eq!(run(&body(50), &[(from, payload.clone())]), Ok(after));
+        assert_eq!(run(&body(49), &[(from, payload.clone())]), Err(Error::WrongMail));
+        assert_eq!(run(&body(50), &[("other", payload)]), Err(Error::WrongMail));
+        assert_eq!(run(&body(50), &[]), Err(Error::WrongMail));
+    }
+    let remit = |chain: &str, amount| {
+        run(
+            &ledger
+                .remittance(
+                    &key(0),
+                    Route { chain: chain.into(), deadline_ms: None },
+                    of(1),
+                    amount,
+                )
+                .unwrap(),
+            &[],
+        )
+    };
+    assert_eq!(
+        remit("west", 30),
+        Ok((70, vec![Note::Pay { from: of(0), to: of(1), amount: 30, deadline_ms: None }]))
+    );
+    assert_eq!(
+        [remit("west", 101), remit("eve", 30)],
+        [Err(Error::Overdrawn), Err(Error::NoPartner)]
+    );
+}

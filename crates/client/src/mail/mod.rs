@@ -120,20 +120,4 @@ impl Client {
         };
         self.first(ask).await
     }
-
-    /// Fails unless all these chains are registered, since the relay chain would refuse their sender.
-    pub async fn confirm_receivers(&self, names: &[ChainName]) -> Result<(), Error> {
-        for name in names {
-            self.chain_proof(name, 0).await.map_err(|error| match error.code() {
-                Some(Code::UnknownChain) => {
-                    let why = format!(
-                        "the block sends to {name}, and no chain of that name is registered"
-                    );
-                    Code::WrongMail.because(why).into()
-                }
-                _ => error,
-            })?;
-        }
-        Ok(())
-    }
 }

@@ -1,11 +1,12 @@
 //! Making a bundle of a body and some letters. No sender's message may keep a chain from making blocks.
 
-use crate::{RunError, Runner, Work};
+use crate::{Client, Code, Error, RunError, Runner, Work, blocking};
 use bytes::Bytes;
 use lattice_executor::Invalid;
 use lattice_mail::{Envelope, Letter, Mailbox, Offer, Opened};
 use lattice_protocol::{ChainName, Head, Rules};
-use std::cell::Cell;
+use std::collections::BTreeMap;
+use tokio::runtime::Handle;
 
 /// After so many runs, no further sender is looked for, and the block takes what is known to work.
 const MOST_RUNS: usize = 32;
@@ -56,54 +57,112 @@ impl Preparation {
 
     /// The same, and if the rules fail, it finds the first message that makes them. That sender's
     /// messages end there, and the other senders' are tried again.
-    pub fn with_most(&self, runner: &Runner, mut offer: Offer) -> Result<Prepared, RunError> {
-        let runs = Cell::new(0);
-        let attempt = |offer: &Offer, turns| {
-            runs.update(|runs| runs + 1);
-            match self.with_all(runner, offer.first(turns)) {
-                Err(fault @ RunError::Fault(_)) => Err(fault),
-                verdict => Ok(verdict),
-            }
+    ///
+    /// So it is with a message that makes them send to a chain which `is_invented`. If the body alone
+    /// does that, the block is given all the same.
+    pub fn with_most(
+        &self,
+        runner: &Runner,
+        mut offer: Offer,
+        is_invented: impl FnMut(&ChainName) -> bool,
+    ) -> Result<Prepared, RunError> {
+        let mut search = Search { block: self, runner, is_invented, runs: 0 };
+        let why = match search.attempt(offer.first(offer.turns.len()))? {
+            Ok(prepared) => return Ok(prepared),
+            Err(why) => why,
         };
-        let (mut at_fault, mut best, mut good) = (Vec::new(), None, 0);
-        loop {
-            let mut bad = offer.turns.len();
-            let mut why = match attempt(&offer, bad)? {
-                Ok(prepared) => return Ok(Prepared { at_fault, ..prepared }),
-                Err(why) if bad == good => {
-                    return best.map(|it| Prepared { at_fault, ..it }).ok_or(why);
-                }
-                Err(why) => why,
-            };
-            let mut passing = match best.take() {
-                Some(prepared) => prepared,
-                // The body itself may be at fault.
-                None => attempt(&offer, 0)?.map_err(|_| why.clone())?,
-            };
+        let mut best = match self.with_all(runner, offer.first(0)) {
+            Ok(bare) if search.invented(&bare).is_some() => return Ok(bare),
+            Ok(bare) => bare,
+            // Even an empty letter takes fuel.
+            Err(_) if offer.letters.values().any(|letter| letter.messages.is_empty()) => {
+                offer.letters.retain(|_, letter| !letter.messages.is_empty());
+                return self.with_most(runner, offer, search.is_invented);
+            }
+            Err(_) => return Err(why),
+        };
+        let (mut at_fault, mut good) = (Vec::new(), 0_usize);
+        while good < offer.turns.len() && search.runs <= MOST_RUNS {
             // Most faults are in a sender's first message, so the steps begin small.
-            let mut step = 1;
+            let (mut bad, mut step) = (offer.turns.len(), 1);
             while bad - good > 1 {
-                let middle = usize::midpoint(good, bad).min(good + step);
-                step *= 2;
-                match attempt(&offer, middle)? {
-                    Ok(prepared) => (good, passing) = (middle, prepared),
-                    Err(error) => (bad, why) = (middle, error),
+                let middle = good.midpoint(bad).min(good + step);
+                match search.attempt(offer.first(middle))? {
+                    Ok(prepared) => (good, step, best) = (middle, 2 * step, prepared),
+                    Err(_) => bad = middle,
                 }
             }
-            let (from, whole) = (offer.turns[good].clone(), offer.first(bad));
-            // A sender is not to blame for what others have used up.
+            let (from, mut alone) = (offer.turns[good].clone(), offer.first(bad));
             if offer.stop_at(good).messages.is_empty() {
-                let alone =
-                    whole.into_iter().filter(|it| *it.sender() == from || it.messages.is_empty());
-                if self.with_all(runner, alone.collect()).is_err() {
-                    at_fault.push((from.clone(), why.to_string()));
-                }
                 offer.letters.remove(&from);
+                // A sender is not to blame for what others have used up.
+                alone.retain(|letter| *letter.sender() == from);
+                at_fault.extend(search.attempt(alone)?.err().map(|why| (from, why.to_string())));
             }
-            if runs.get() > MOST_RUNS {
-                return Ok(Prepared { at_fault, ..passing });
+            if good < offer.turns.len()
+                && let Ok(all) = search.attempt(offer.first(offer.turns.len()))?
+            {
+                (good, best) = (offer.turns.len(), all);
             }
-            best = Some(passing);
+        }
+        Ok(Prepared { at_fault, ..best })
+    }
+}
+
+struct Search<'a, F> {
+    block: &'a Preparation,
+    runner: &'a Runner,
+    is_invented: F,
+    runs: usize,
+}
+
+impl<F: FnMut(&ChainName) -> bool> Search<'_, F> {
+    /// The outer error is a fault of this machine, which tells nothing of the messages.
+    fn attempt(&mut self, letters: Vec<Letter>) -> Result<Result<Prepared, RunError>, RunError> {
+        self.runs += 1;
+        match self.block.with_all(self.runner, letters) {
+            Err(fault @ RunError::Fault(_)) => Err(fault),
+            verdict => Ok(verdict.and_then(|it| self.invented(&it).map_or(Ok(it), Err))),
+        }
+    }
+
+    fn invented(&mut self, prepared: &Prepared) -> Option<RunError> {
+        let name = prepared.opened.envelope.opens().find(|name| (self.is_invented)(name))?;
+        Some(RunError::Invalid(unregistered(name)))
+    }
+}
+
+fn unregistered(name: &ChainName) -> String {
+    format!("the block sends to {name}, and no chain of that name is registered")
+}
+
+impl Client {
+    /// [`Preparation::with_most`], which asks the network about each new receiver.
+    pub async fn with_most(&self, block: Preparation, offer: Offer) -> Result<Prepared, RunError> {
+        let (client, runtime, mut known) = (self.clone(), Handle::current(), BTreeMap::new());
+        blocking(move || {
+            block.with_most(client.runner(), offer, |name| {
+                let ask = || runtime.block_on(client.is_registered(name)) == Ok(false);
+                *known.entry(name.clone()).or_insert_with(ask)
+            })
+        })
+        .await
+    }
+
+    /// Fails unless all these chains are registered, since the relay chain would refuse their sender.
+    pub async fn confirm_receivers(&self, names: &[ChainName]) -> Result<(), Error> {
+        for name in names {
+            if !self.is_registered(name).await? {
+                return Err(Code::WrongMail.because(unregistered(name)).into());
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_registered(&self, name: &ChainName) -> Result<bool, Error> {
+        match self.chain_proof(name, 0).await {
+            Err(error) if error.code() == Some(Code::UnknownChain) => Ok(false),
+            proof => proof.map(|_| true),
         }
     }
 }

@@ -7,8 +7,8 @@ use super::{Held, Senders};
 use crate::Gateway;
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Cursor;
-use lattice_http::{Problem, wire::Mailboxes};
-use lattice_mail::{Letter, Pile};
+use lattice_http::{Code, Problem, wire::Mailboxes};
+use lattice_mail::{Finality, Letter, Pile};
 use lattice_protocol::ChainName;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -127,7 +127,17 @@ impl Gateway {
             .unwrap_or(Cursor { block: None, message: wanted });
         let client = &self.questions.client;
         let tip = client.hasty().final_block(from, tip).await?;
+        // Retired keys could prove a tip beyond all true ones, and the cursor would stay there.
+        let is_retired = !self.epochs().contains(&Finality::of_block(tip.clone()).epoch);
+        if is_retired && client.hasty().certain_chain(from).await?.finalized != tip.header.tip() {
+            return Err(Code::Unavailable.because("that is not the sender's tip"));
+        }
         let (letters, next) = client.letters(&tip, &self.chain, cursor).await?;
+        if let Some(first) = letters.first().map(|it| it.numbers().start).filter(|it| *it > wanted)
+        {
+            let numbers = wanted..first;
+            tracing::warn!(%from, ?numbers, "validators no longer keep these messages: import or skip them");
+        }
         for letter in letters {
             let (numbers, block) = (letter.numbers(), letter.source.finality.header().number);
             self.file(letter, share).await?;

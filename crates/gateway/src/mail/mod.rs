@@ -30,13 +30,13 @@ use std::{
     time::{Duration, Instant},
 };
 use store::Store;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 use utoipa::OpenApi;
 
 /// Of the blocks that were prepared or posted last. Any other's is read from its bundle.
 const MAILBOXES: usize = 8;
-/// Relay time is asked for again after so long.
-const CLOCK_LIFE: Duration = Duration::from_secs(1);
+/// No older relay time is given to a block.
+const CLOCK_LIFE: Duration = Duration::from_secs(2);
 /// A message on which the rules have failed is tried again after so long.
 const ASIDE_TIME: Duration = Duration::from_secs(30);
 
@@ -145,15 +145,37 @@ impl Gateway {
         Ok(())
     }
 
-    /// It asks nothing of the network while the chain has neither senders nor a mailbox.
+    /// Until then a gateway without senders asks one question in each round. Its disk may have been
+    /// lost, and an idle chain's mailbox must be fetched again before its last bundle expires.
+    async fn until_it_has_mail(&self) {
+        let is_listed = async {
+            loop {
+                sleep(self.round_time()).await;
+                let listed = self.client.poll_mailboxes(None, Duration::ZERO).await;
+                if listed.is_ok_and(|all| all.0.contains_key(&self.chain)) {
+                    return;
+                }
+            }
+        };
+        let mut held = self.office.held.subscribe();
+        tokio::select! {
+            () = is_listed => {}
+            () = async { drop(held.wait_for(|it| it.number > 0 || !it.piles.is_empty()).await) } => {}
+        }
+    }
+
+    /// So that no block waits a round trip for its time.
+    async fn keep_time(&self) -> Infallible {
+        loop {
+            sleep(CLOCK_LIFE / 2).await;
+            let height = self.ledger.borrow().freshness.height;
+            _ = self.read_clock(height).await;
+        }
+    }
+
     pub(super) async fn tend_mail(&self) -> Infallible {
         if self.office.given().1 == Senders::default() {
-            _ = self
-                .office
-                .held
-                .subscribe()
-                .wait_for(|held| held.number > 0 || !held.piles.is_empty())
-                .await;
+            self.until_it_has_mail().await;
         }
         self.until(Duration::MAX, |ledger| ledger.terms.is_ok()).await;
         // Without it, letters would be fetched that were taken long ago.
@@ -164,6 +186,7 @@ impl Gateway {
             self.collect(),
             self.keep_blocks(missed),
             self.renew(),
+            self.keep_time(),
             self.forget_what_has_arrived()
         )
         .0
@@ -184,13 +207,17 @@ impl Gateway {
             return Ok(known_ms);
         }
         let height = self.ledger.borrow().freshness.height;
-        let mut time_ms = self.client.relay_time(&self.chain, height).await?;
-        if time_ms.max(known_ms) < wanted_ms {
-            let height = self.client.current_chain(&self.chain).await?.height;
-            time_ms = self.client.relay_time(&self.chain, height).await?;
+        match self.read_clock(height).await? {
+            time_ms if time_ms >= wanted_ms => Ok(time_ms),
+            _ => self.read_clock(self.client.current_chain(&self.chain).await?.height).await,
         }
+    }
+
+    async fn read_clock(&self, least_height: u64) -> Result<u64, Problem> {
+        let (asked, time_ms) =
+            (Instant::now(), self.client.relay_time(&self.chain, least_height).await?);
         let mut clock = self.office.clock.lock();
-        *clock = (clock.0.max(time_ms), Some(now));
+        *clock = (clock.0.max(time_ms), clock.1.max(Some(asked)));
         Ok(clock.0)
     }
 

@@ -181,14 +181,16 @@ impl Gateway {
         let (limits, cpu_ms) = (rules.limits, terms.allowance.reservation.cpu_ms);
         let block = Preparation { rules, parent_head: parent.head, mailbox, time_ms, body, cpu_ms };
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
-        let run = blocking(move || {
+        // A run cannot be cancelled, so it keeps its turn when its caller has gone.
+        let run = tokio::spawn(async move {
             let _turn = turn;
             match offer {
-                Ok(offer) => block.with_most(client.runner(), offer),
-                Err(letters) => block.with_all(client.runner(), letters),
+                Ok(offer) => client.with_most(block, offer).await,
+                Err(letters) => blocking(move || block.with_all(client.runner(), letters)).await,
             }
         });
-        let Prepared { bundle, opened, head, at_fault } = run.await?;
+        let Prepared { bundle, opened, head, at_fault } =
+            run.await.map_err(|error| Code::Internal.because(error))??;
         for (from, reason) in at_fault {
             let number = opened.envelope.mailbox.received(&from);
             tracing::warn!(%from, number, reason, "the rules fail on a message, so its sender is set aside");

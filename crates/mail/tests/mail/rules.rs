@@ -44,7 +44,10 @@ fn the_largest_message_fits_the_smallest_limits_and_the_envelope_is_paid_first()
         lattice_mail::Offer::new(&piles([&letter]), &small.mailbox, &(1..=1), (limits, 1), |_| {
             false
         });
-    assert_eq!(small.with_most(&RUNNER, offer).unwrap().opened.mailbox.received(&chain(0)), 1);
+    assert_eq!(
+        small.with_most(&RUNNER, offer, is_invented).unwrap().opened.mailbox.received(&chain(0)),
+        1
+    );
 
     let unpaid = Envelope::new(Default::default(), 1, vec![letter.only(0..0); 100]);
     world.rejects(&world.crafted(1, &unpaid, b""), "and the chain's limit is 100000000");

@@ -209,3 +209,7 @@ pub fn piles<'a>(letters: impl IntoIterator<Item = &'a Letter>) -> BTreeMap<Chai
     }
     piles
 }
+
+pub fn is_invented(name: &ChainName) -> bool {
+    !name.as_str().starts_with("chain-")
+}

@@ -52,7 +52,7 @@ pub async fn prepare(
     let offer = Offer::new(&piles, &mailbox, &epochs, (info.limits, cpu_ms), |_| false);
     let (parent_head, body) = (parent.head, body.to_vec().into());
     let block = Preparation { rules, parent_head, mailbox, time_ms, body, cpu_ms };
-    let prepared = block.with_most(client.runner(), offer)?;
+    let prepared = client.with_most(block, offer).await?;
     for (from, reason) in &prepared.at_fault {
         eprintln!("the next message from {from} is left out, since {reason}");
     }
