@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import struct
 import subprocess
 import threading
@@ -164,8 +165,9 @@ def mail_outlives(net):
         new[1].wipe(), patient.gateway.kill(), bring_back([new[1], patient.gateway])
         takes(patient, 2 * epoch - 3, b"bd"[epoch - 2 :][:1])
         old = new
+    shutil.copy(old[0].home / "genesis.json", net.genesis)
     takes(patient, 4, b"efghijk")
-    until("the sender has let them go", lambda: idle.insist("/outbox/patient").body.count(b"\1\0\0\0f\1") == 0, 30)
+    until("the sender lets go", lambda: patient.insist("/inbox", idle.insist("/outbox/patient").body).json()["first"] == 11)
 
     net.step("two receivers lose their disks, and one gets its letters from the sender's gateway")
     each(Server.wipe, [wiped.gateway, unlucky.gateway]), idle.gateway.kill(), bring_back(net.gateways)

@@ -236,10 +236,10 @@ impl Gateway {
     ) -> Result<BlockStatus, Problem> {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
+        self.restore_mail(&child, &bundle).await?;
         if blocking(move || header.parent == parent.id && post.repeats(&validator_set, &header))
             .await
         {
-            self.restore_mail(&child, &bundle).await?;
             return self.keep(terms, &child.header, bundle).await.map(|()| child);
         }
         let same = if crate::mail::has_body_of(&child.header, bundle).await {

@@ -64,7 +64,7 @@ impl Gateway {
                         Err(unknown())
                     };
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => return self.parent_of_mailbox(id).await.ok_or(error.into()),
             },
         };
         if let Some(twin) = self.final_twin(&status).await? {

@@ -147,6 +147,12 @@ pub(super) async fn import(
     let (bytes, upload) = receive(&gateway.limits, body, MOST_LETTER_BYTES).await?;
     let letter: Letter =
         decode(&bytes).map_err(|_| Code::BadRequest.because("the body is not a letter"))?;
+    let (epoch, own) = (letter.source.finality.epoch, gateway.client.validator_set().epoch());
+    if epoch > own {
+        return Err(Code::NotSynced.because(format!(
+            "the letter is of epoch {epoch}, and the gateway is in epoch {own}"
+        )));
+    }
     // It must not be cancelled between the pile and the disk.
     let import = tokio::spawn(async move {
         let _held = upload;

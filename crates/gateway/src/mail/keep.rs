@@ -11,9 +11,9 @@ use lattice_http::{
     wire::{BlockStatus, Stage},
 };
 use lattice_mail::{Finality, Opened, Pile};
-use lattice_protocol::{ChainName, Proof};
+use lattice_protocol::{BlockId, ChainName, Proof, Tip};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// A gateway that has missed more of its chain's blocks fetches only so many, the newest.
@@ -65,11 +65,22 @@ impl Gateway {
         block: &BlockStatus,
         bundle: &Bytes,
     ) -> Result<(), Problem> {
-        let is_lacking = block.number > self.office.held.borrow().number;
-        if is_lacking && block.stage == Stage::Final && block.header.mail.is_some() {
+        let is_lacking =
+            block.header.mail.is_some() && block.number > self.office.held.borrow().number;
+        let (header, posted) = (block.header.clone(), bundle.clone());
+        let fits = move || Opened::checked(&header, &posted, u64::MAX).is_ok();
+        if is_lacking && block.stage == Stage::Final && blocking(fits).await {
             self.keep_mail(&self.due_proof(block.number).await?, bundle).await;
         }
         Ok(())
+    }
+
+    /// Such a repeat names a parent whose proof may have expired. The tip's never does.
+    pub(crate) async fn parent_of_mailbox(&self, id: BlockId) -> Option<Tip> {
+        let number = Some(self.ledger.borrow().final_number()).filter(|number| *number > 0)?;
+        let header = timeout(2 * PAUSE, self.due_proof(number)).await.ok()?.ok()?.header;
+        let is_it = header.parent == id && header.mail.is_some();
+        is_it.then(|| Tip { number: number - 1, id, head: header.parent_head })
     }
 
     async fn fetch_and_keep(&self, number: u64) -> Result<bool, Problem> {
