@@ -89,9 +89,10 @@ class Bank:
 
     def is_square(self, banks):
         self.command("sync", *self.at), self.command("receive", "--wait-ms", 500, *self.at)
-        counts = [(self.chain.peer(it.name).get("received", 0), it.chain.peer(self.name).get("sent", 0)) for it in banks]
+        received = [self.chain.peer(it.name).get("received", 0) for it in banks]
+        sent = [it.chain.peer(self.name).get("sent", 0) for it in banks]
         is_idle = self.chain.insist("/inbox").json()["parent"] == (tip := self.chain.insist("").json()["final"])["id"]
-        return is_idle and self.command("head")["head"] == tip["head"] and all(a == b for a, b in counts)
+        return is_idle and self.command("head")["head"] == tip["head"] and received == sent
 
 
 def haunt(net, chain, to):
@@ -167,7 +168,7 @@ def mail_outlives(net):
         old = new
     shutil.copy(old[0].home / "genesis.json", net.genesis)
     takes(patient, 4, b"efghijk")
-    until("the sender lets go", lambda: patient.insist("/inbox", idle.insist("/outbox/patient").body).json()["first"] == 11)
+    until("they are gone", lambda: patient.insist("/inbox", idle.insist("/outbox/patient").body).json()["first"] == 11)
 
     net.step("two receivers lose their disks, and one gets its letters from the sender's gateway")
     each(Server.wipe, [wiped.gateway, unlucky.gateway]), idle.gateway.kill(), bring_back(net.gateways)
@@ -230,8 +231,10 @@ def mail_answers(net):
     net.step("without a gateway")
     (net.folder / "body").write_bytes(reply := sending([("a", b"thanks")]))
     submitted = net.cli("submit", "b", "body", "--key", "a.key", "--senders", "all")
-    assert submitted["got"]["head"] == head_after(head, [("evil", 1, b"after"), ("x", 0, b"one"), ("x", 1, b"two")], reply)
-    assert a.insist("/inbox?wait_ms=30000").json()["messages"] == [{"from": "b", "number": 0, "payload": b"thanks".hex()}]
+    taken = [("evil", 1, b"after"), ("x", 0, b"one"), ("x", 1, b"two")]
+    assert submitted["got"]["head"] == head_after(head, taken, reply)
+    waiting = a.insist("/inbox?wait_ms=30000").json()["messages"]
+    assert waiting == [{"from": "b", "number": 0, "payload": b"thanks".hex()}]
     until("what was taken is gone", lambda: not list(b.gateway.data.glob("mail/in/*")), 30)
     return b.make(b"")["number"] == 4 and is_sound(net)
 
