@@ -5,7 +5,8 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// Backers kept at work. Two must sign, so with three one may fail at no cost.
+    /// Backers kept at work. Two must sign, so with three one may fail at no cost. A very small
+    /// network [may get more](lattice_policy::one_run).
     pub backers_at_work: usize,
     /// Backers brought in each time that a block is overdue.
     pub backers_added: usize,

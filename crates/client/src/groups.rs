@@ -2,6 +2,7 @@
 
 use crate::{Client, Error, peers::Recent, warm::Warm};
 use futures::future::join_all;
+use lattice_policy::one_run::RecentCost;
 use lattice_protocol::{Candidate, ChainName, Header, ValidatorIndex};
 use std::{
     collections::BTreeMap,
@@ -19,6 +20,7 @@ pub(crate) struct Group {
     fetched: Option<Instant>,
     /// From a backer's agreement until the certificate, divided by the block's weight.
     saving: Recent,
+    cost: RecentCost,
     warm: Warm,
 }
 
@@ -33,7 +35,7 @@ impl Client {
     /// If the `bundle_bytes` that it expects are many, it goes on to warm those connections.
     pub async fn prepare(&self, chain: &ChainName, bundle_bytes: usize) -> Result<(), Error> {
         self.refresh_group(chain).await?;
-        let first = self.group(chain).into_iter().take(self.0.config.backers_at_work);
+        let first = self.group(chain).into_iter().take(self.backer_count(chain));
         let opened = join_all(first.map(|backer| self.open_upload(backer)));
         let _ = tokio::time::timeout(self.silence() * 2, opened).await;
         self.keep_warm(chain, bundle_bytes);
@@ -46,6 +48,12 @@ impl Client {
 
     pub(crate) fn with_warm<T>(&self, chain: &ChainName, look: impl FnOnce(&mut Warm) -> T) -> T {
         self.with_group(chain, |group| look(&mut group.warm))
+    }
+
+    /// How many backers the chain's next block is handed to.
+    pub(crate) fn backer_count(&self, chain: &ChainName) -> usize {
+        let cost = self.with_group(chain, |group| group.cost);
+        cost.backers(self.validator_set().thresholds(), self.0.config.backers_at_work)
     }
 
     /// As [`Self::members`], but those with a good record and a warm connection come first.
@@ -105,7 +113,10 @@ impl Client {
 
     pub(crate) fn note_saved(&self, candidate: &Candidate, took: Duration) {
         let header = &candidate.header.body;
-        self.with_group(&header.chain, |group| group.saving.add(took.div_f64(weight(header))));
+        self.with_group(&header.chain, |group| {
+            group.saving.add(took.div_f64(weight(header)));
+            group.cost.note(candidate);
+        });
         for backing in &candidate.backings {
             self.0.peers.lock().forgive(backing.body.validator);
         }

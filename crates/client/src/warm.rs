@@ -107,12 +107,13 @@ impl Client {
     /// Begins a request to each first backer that has none. False once the chain has gone quiet.
     fn begin_requests(&self, chain: &ChainName) -> bool {
         let (config, now, group) = (&self.0.config, Instant::now(), self.members(chain));
+        let count = self.backer_count(chain);
         self.with_warm(chain, |warm| {
             if warm.until.is_none_or(|until| until < now) {
                 *warm = Warm::default();
                 return false;
             }
-            for &index in group.iter().take(config.backers_at_work) {
+            for &index in group.iter().take(count) {
                 let new = Backer { ahead: None, wanted: now, next: now, needs_padding: true };
                 let backer = warm.backers.entry(index).or_insert(new);
                 backer.wanted = now;

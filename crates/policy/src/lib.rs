@@ -11,6 +11,7 @@ mod config;
 mod deadline;
 pub mod hedge;
 mod latency;
+pub mod one_run;
 pub mod participation;
 pub mod window;
 

@@ -23,6 +23,7 @@ impl Play {
             view: View {
                 validators: 600,
                 group: &GROUP,
+                backers: 3,
                 parent,
                 backlog: Backlog::default(),
                 round_trip_ms: 0,

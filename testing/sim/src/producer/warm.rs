@@ -84,8 +84,9 @@ impl Producer {
 
     fn next_writes(&self, config: &Config) -> Vec<(ValidatorIndex, usize)> {
         let (now_ms, first) = (now_ms(&self.site.context), self.members());
+        let count = self.backer_count(config);
         let mut backers = self.warm.backers.lock();
-        for &backer in first.iter().take(config.backers_at_work) {
+        for &backer in first.iter().take(count) {
             let entry = backers.entry(backer).or_insert((Connection::Open(0), now_ms));
             let is_rested = matches!(entry.0, Connection::Resting(until_ms) if until_ms <= now_ms);
             // A hand-in that was dropped tells nobody.
