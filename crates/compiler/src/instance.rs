@@ -71,7 +71,7 @@ impl Native {
         let instance = instance.map_err(|error| store.data().growth.explain(stop(error)))?;
         let memory = instance.get_memory(&mut store, "memory");
         #[cfg(target_os = "linux")]
-        prefer_huge_pages(memory.expect(EXPORTED).data_ptr(&store));
+        prefer_huge_pages(memory.expect(EXPORTED).data_mut(&mut store));
         store.data_mut().exports = memory.zip(instance.get_global(&mut store, FUEL));
         Ok(Self { store, instance })
     }
@@ -129,14 +129,15 @@ impl Instance for Native {
 }
 
 /// Touching 5 MiB in small pages takes longer than hashing them. A small run stays within the first
-/// 2 MiB, and would only pay for clearing those, so they are left out.
+/// 2 MiB, and would only pay for clearing those, so they are left out unless it begins with more.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn prefer_huge_pages(memory: *mut u8) {
+fn prefer_huge_pages(memory: &mut [u8]) {
     const SMALL_BYTES: usize = 2 << 20;
-    let rest = memory.wrapping_add(SMALL_BYTES).cast();
+    let skipped = if memory.len() > SMALL_BYTES { 0 } else { SMALL_BYTES };
+    let rest = memory.as_mut_ptr().wrapping_add(skipped).cast();
     // SAFETY: Wasmtime reserves 4 GiB for a memory, and this advice changes no contents.
-    unsafe { libc::madvise(rest, (1 << 32) - SMALL_BYTES, libc::MADV_HUGEPAGE) };
+    unsafe { libc::madvise(rest, (1 << 32) - skipped, libc::MADV_HUGEPAGE) };
 }
 
 /// Tells the module's failures from this machine's.

@@ -32,8 +32,11 @@ impl Part {
 
 /// A run that is done a slice at a time.
 pub trait Slices: Send {
-    /// `None` means that there is more to do.
+    /// `None` means that there is more to do. A run in another process goes on by itself meanwhile.
     fn step(&mut self) -> Option<Ending>;
+
+    /// Has it stand still until its next step.
+    fn pause(&mut self) {}
 }
 
 /// The runs of all of a block's parts.
@@ -63,6 +66,7 @@ impl<R: Slices> Parts<R> {
     /// Runs one slice of each of the first `cores` parts that are left, all at the same time.
     /// `None` means that there is more to do.
     pub fn step(&mut self, cores: usize) -> Option<Ending> {
+        self.pause_after(cores.max(1));
         let mut left = self.0.iter_mut().filter(|(_, ending)| ending.is_none()).take(cores.max(1));
         let step = |(run, ending): &mut (R, Option<Ending>)| *ending = run.step();
         thread::scope(|scope| {
@@ -74,6 +78,12 @@ impl<R: Slices> Parts<R> {
             own.map(step);
         });
         self.ending()
+    }
+
+    /// Has all but the first `count` parts that are left stand still until their next step.
+    pub fn pause_after(&mut self, count: usize) {
+        let left = self.0.iter_mut().filter(|(_, ending)| ending.is_none());
+        left.skip(count).for_each(|(run, _)| run.pause());
     }
 
     /// Runs all remaining slices.

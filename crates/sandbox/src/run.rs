@@ -8,7 +8,7 @@ use crate::{
     Rules, Sandbox, Spent,
     spent::scaled,
     wire::{Answer, Form, Order, RunOrder},
-    worker::{Signal, Worker},
+    worker::Worker,
 };
 use bytes::Bytes;
 use lattice_executor::{Fault, Limits, Mail, Outcome, Part, Slices, mail::MAX_SENT_BYTES};
@@ -77,6 +77,13 @@ impl Run {
 
     /// Runs one slice. `None` means that there is more to do. A step after the end begins again.
     pub fn step(&mut self) -> Option<Result<Outcome, Fault>> {
+        let ending = self.advance();
+        self.pause();
+        ending
+    }
+
+    /// The same, but its worker goes on. One that stands still loses its core, and the cache there.
+    fn advance(&mut self) -> Option<Result<Outcome, Fault>> {
         let before = self.cpu_time.max(SHORT_RUN);
         let ending = self.slice().unwrap_or_else(|error| Some(Err(Fault::new(error))));
         let Sandbox { pool, compiled } = &self.sandbox;
@@ -106,7 +113,7 @@ impl Run {
     /// On a fault of this machine, such as the death of a worker that was interpreting.
     pub fn finish(&mut self) -> Result<Outcome, Fault> {
         loop {
-            if let Some(ending) = self.step() {
+            if let Some(ending) = self.advance() {
                 return ending;
             }
         }
@@ -135,8 +142,8 @@ impl Run {
         if let Some(code) = wants_code.then(|| self.sandbox.compiled.code(&self.rules)).flatten() {
             self.has_tried_native = true;
             self.begin(Form::Native, code)?;
-        } else if let Some(worker) = &self.worker {
-            worker.signal(Signal::CONT)?;
+        } else if let Some(worker) = &mut self.worker {
+            worker.set_stopped(false)?;
         } else {
             self.begin(Form::Module, self.rules.module.clone())?;
         }
@@ -156,7 +163,7 @@ impl Run {
             if self.form == Form::Native && worker.has_outrun(time) {
                 return Err(io::Error::other(format!("their native code takes over {time:.1?}")));
             }
-            return worker.signal(Signal::STOP).map(|()| None);
+            return Ok(None);
         };
         if let Some(why) = unconfined {
             static WARNING: Once = Once::new();
@@ -197,7 +204,13 @@ impl Run {
 
 impl Slices for Run {
     fn step(&mut self) -> Option<Result<Outcome, Fault>> {
-        Self::step(self)
+        self.advance()
+    }
+
+    fn pause(&mut self) {
+        if self.worker.as_mut().is_some_and(|worker| worker.set_stopped(true).is_err()) {
+            self.end_worker();
+        }
     }
 }
 

@@ -10,14 +10,13 @@ use bytes::{Buf, Bytes};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::{Errno, ioctl_fionbio, ioctl_fionread},
+    process::Signal,
 };
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read},
     time::{Duration, Instant},
 };
-
-pub(crate) use rustix::process::Signal;
 
 /// A worker that was taken over could sleep for ever, so waiting for it counts as this part of its time.
 const LEAST_SHARE: u32 = 50;
@@ -40,6 +39,7 @@ pub(crate) struct Worker {
     clock: (Duration, Duration),
     /// How long its answer has been listened for.
     awaited: Duration,
+    is_stopped: bool,
     pub holds: Option<Held>,
 }
 
@@ -56,6 +56,7 @@ impl Worker {
             most_answer_bytes,
             clock,
             awaited,
+            is_stopped: false,
             holds,
         };
         ioctl_fionbio(&worker.input, true)?;
@@ -67,8 +68,11 @@ impl Worker {
         self.child.is_alive()
     }
 
-    pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        self.child.signal(signal)
+    pub fn set_stopped(&mut self, is_stopped: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_stopped, is_stopped) == is_stopped {
+            return Ok(());
+        }
+        self.child.signal(if is_stopped { Signal::STOP } else { Signal::CONT })
     }
 
     /// The CPU time that its order has taken, with its own start if that is its first.

@@ -158,17 +158,61 @@ fn a_run_stands_still_between_steps_and_its_workers_end_is_no_verdict() {
     });
 }
 
+#[test]
+fn parts_go_on_between_their_steps_unless_they_have_lost_their_cores() {
+    with_a_sandbox(|sandbox| {
+        let toy = rules(toy::with_parts(&toy::source(0)), LIMITS);
+        sandbox.compile(&toy).unwrap();
+        let mut parts = sandbox.start_parts(&toy, [0; 32], &vec![0xff; 4].into(), 3);
+        let expect_running = |count| {
+            let runs = |&pid: &u32| status(pid, "State:").is_some_and(|it| !it.starts_with('T'));
+            let counts = || (own_workers().len(), own_workers().into_iter().filter(runs).count());
+            eventually("so many run", || (counts() == (3, count)).then_some(()));
+        };
+        for cores in [3, 1, 2] {
+            assert_eq!(parts.step(cores), None);
+            expect_running(cores);
+        }
+        parts.pause_after(0);
+        expect_running(0);
+    });
+}
+
+/// A sandbox whose workers are this script.
+fn scripted(folder: &tempfile::TempDir, script: &str) -> Sandbox {
+    use std::os::unix::fs::PermissionsExt;
+    let (source, program) = (folder.path().join("source"), folder.path().join("program"));
+    fs::write(&source, script).unwrap();
+    fs::set_permissions(&source, fs::Permissions::from_mode(0o755)).unwrap();
+    // A file that this process wrote may still be open in another test's child, and so too busy to run.
+    assert!(Command::new("cp").args([&source, &program]).status().unwrap().success());
+    Sandbox::new(program)
+}
+
+/// Bug 37. The first worker is ordered to run a program that it was never given, and panics at that.
+#[test]
+fn a_panic_in_a_confined_worker_is_no_verdict_and_the_run_can_begin_again() {
+    let (_alone, folder) = (ALONE.lock(), tempfile::tempdir().unwrap());
+    let worker = format!("exec -a {WORKER_NAME} '{}'", env!("CARGO_BIN_EXE_lattice"));
+    let script = format!(
+        "#!/bin/bash\n[ -p /dev/stdin ] || exit\nmkdir '{}/used' || {worker}\n\
+         {worker} < <(printf '\\001'; head -c 1000 /dev/zero)\n",
+        folder.path().display()
+    );
+    let mut run = scripted(&folder, &script).start(interpreted_toy(0), [7; 32], "".into());
+    let fault = run.finish().unwrap_err().to_string();
+    assert!(fault.contains("panicked at") && fault.contains("brings its program"), "{fault}");
+    let expected = toy::head(0, [7; 32], b"");
+    assert!(matches!(run.finish(), Ok(Outcome::Head { head, .. }) if head == expected));
+}
+
 /// Bug 281. A program that does nothing stands for a worker that gets no core.
 #[test]
 fn a_slice_waits_for_a_worker_that_has_done_nothing_yet() {
-    use std::{os::unix::fs::PermissionsExt, time::Instant};
+    use std::time::Instant;
     let folder = tempfile::tempdir().unwrap();
-    let (source, idler) = (folder.path().join("source"), folder.path().join("idler"));
-    fs::write(&source, "#!/bin/sh\nwhile read -r line; do :; done\n").unwrap();
-    fs::set_permissions(&source, fs::Permissions::from_mode(0o755)).unwrap();
-    // A file that this process wrote may still be open in another test's child, and so too busy to run.
-    assert!(Command::new("cp").args([&source, &idler]).status().unwrap().success());
-    let mut run = Sandbox::new(idler).start(rules(Vec::new(), LIMITS), [0; 32], "".into());
+    let idlers = scripted(&folder, "#!/bin/sh\nwhile read -r line; do :; done\n");
+    let mut run = idlers.start(rules(Vec::new(), LIMITS), [0; 32], "".into());
     let began = Instant::now();
     assert_eq!([run.step(), run.step()], [None, None]);
     assert!(began.elapsed() >= Duration::from_secs(1));

@@ -38,10 +38,17 @@ impl Check for Slow<Box<dyn Check>> {
         let step = self.inner.step();
         let worked = thread_cpu_time() + self.cpu_elsewhere() - cpu_before;
         let factor = || self.schedule.in_force(Action::Slow).map(|s| s.factor).fold(1.0, f64::max);
-        while let Some(left) = worked.mul_f64(factor()).checked_sub(began.elapsed()) {
+        while factor() > 1.0
+            && let Some(left) = worked.mul_f64(factor()).checked_sub(began.elapsed())
+        {
+            self.inner.pause();
             std::thread::sleep(left.min(NAP));
         }
         step
+    }
+
+    fn pause(&mut self) {
+        self.inner.pause();
     }
 
     fn take_cores(&mut self, idle: usize) -> usize {
