@@ -1,10 +1,10 @@
 //! What blocks take of a validator, and the machines that some pending work needs.
 
-use lattice_protocol::{Allowance, CREDIT_MS, Header, Machines, Thresholds};
+use lattice_protocol::{Allowance, CREDIT_MS, Header, Machines, RunTime, Thresholds};
 use std::iter::Sum;
 
 /// Beside its rules, a block takes this long to start, and this long for each MiB to rebuild.
-const BLOCK_MS: u64 = 6;
+const BLOCK_MS: u64 = RunTime::USUAL_START_MS;
 const MIB_MS: u64 = 4;
 /// Beside its bundle, it takes these bytes for requests and proofs, and this share for spare chunks.
 const BLOCK_BYTES: u64 = 84_000;

@@ -212,8 +212,8 @@ fn a_block_is_not_late_for_being_interpreted_but_an_endless_one_is() {
     assert_eq!(uncompiled_life_ms(800, VERY_LONG_MS).1, Some(RulingKind::Lapsed));
 }
 
+/// Bug 380.
 #[test]
-#[should_panic(expected = "it took")] // Open bug 380.
 fn a_block_that_no_machine_can_compile_ends_in_time() {
     assert_promised(uncompiled_life_ms(MAX_CPU_MS, 70_000).0);
 }
