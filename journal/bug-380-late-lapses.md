@@ -1,10 +1,12 @@
 # Bug 380: A block that overruns can be pending for over a minute
 
-**Open.** A block lapses once two thirds have called it late. In two cases that comes late or never, and the block then waits for its verdicts in overtime.
+**Fixed in part.** The first case below is fixed, and the second is open. A block lapses once two thirds have called it late. In two cases that came late or never, and the block then waits for its verdicts in overtime.
 Only its own chain waits, and its try is not free. Other chains' checks go first.
 
 **Rules that no machine compiles.** Interpreted time counts a sixteenth, so such a block is late only at 32 times its time: 26 s at the default 800 ms, and over two minutes at the cap of 4 s.
 `a_block_that_no_machine_can_compile_ends_in_time` shows it. Counting that time in full would let a validator without compiled code blame an honest block, and a machine cannot tell a hostile module from its own slowness.
+**So a run is now also late after 40 s of a reference core, under any engine,** and a backer declines it after 30. That test passes. The cost falls on an honest chain whose blocks take over 2.5 s, at the interpreter's worst factor of twelve:
+a backer without its compiled code declines them, and they could lapse if half of the honest validators lacked it.
 
 **A split, while validators are silent.** If s validators are silent, and between `faulty` − s + 1 and `faulty` honest ones finish the block within twice its time, then neither two thirds call it late, nor do `faulty` + 1 have a verdict.
 The others finish it in overtime. That is soon, unless the block is many times slower on some machines than on others. A lower threshold would narrow this gap, and let liars with a few slow validators suspend an honest chain: see [the choice](lapses.md#how-many-must-call-a-block-late). No test shows this case.
