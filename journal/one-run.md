@@ -1,5 +1,4 @@
 ---
-round: 4
 summary: "Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds."
 ---
 

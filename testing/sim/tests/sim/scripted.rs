@@ -150,3 +150,12 @@ fn a_slow_fault_lengthens_its_victims_checks() {
     let slow = format!("{TWO_CHAINS}[[faults]]\nat_s = 0\naction = 'slow'\ncount = 7\nfactor = 4");
     assert!(total_ms(&run(&slow, |_| {})) > total_ms(&run(TWO_CHAINS, |_| {})) + 4 * 500);
 }
+
+#[test]
+fn in_a_very_small_network_a_costly_block_is_run_once_and_only_by_its_backers() {
+    let text = TWO_CHAINS.replace("= 7", "= 13").replace("2000000", "20000");
+    let figures = run(&text.replace("[200, 200]", "[2000, 2000]"), |_| {});
+    let runs = ["done:backed", "done:checked"].map(|name| figures.counts.get(name));
+    assert_eq!(runs, [5 * figures.journeys.len() as u64, 0], "{figures}");
+    assert!(*figures.accepted_ms().last().unwrap() < 2 * 2000, "{figures}");
+}
