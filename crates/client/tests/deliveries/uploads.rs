@@ -58,7 +58,7 @@ async fn deliver_for(client: &Client, draft: &Draft, ms: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_costs_no_upload() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let (client, pieces) = recording(&network, |_| Code::Busy.because("full").into_response());
     deliver_for(&client, &network.draft(network.info.included, BUNDLE_BYTES), 5000).await;
     let pieces = pieces.lock();
@@ -68,7 +68,7 @@ async fn a_refusal_costs_no_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn three_backers_that_agree_are_sent_the_whole_bundle() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let (client, pieces) = recording(&network, heartbeats);
     let draft = network.draft(network.info.included, BUNDLE_BYTES);
     deliver_for(&client, &draft, 500).await;
@@ -77,8 +77,16 @@ async fn three_backers_that_agree_are_sent_the_whole_bundle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn among_thirteen_a_first_block_goes_to_the_five_backers_that_make_a_certificate() {
+    let network = Network::new(13, "validators");
+    let (client, pieces) = recording(&network, heartbeats);
+    deliver_for(&client, &network.draft(network.info.included, 8), 100).await;
+    assert_eq!(pieces.lock().len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backers_that_stalled_one_block_are_not_the_first_choice_for_the_next() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let (client, pieces) = recording(&network, heartbeats);
     let draft = network.draft(network.info.included, 8);
     deliver_for(&client, &draft, 1500).await;
@@ -89,7 +97,7 @@ async fn backers_that_stalled_one_block_are_not_the_first_choice_for_the_next() 
 
 #[tokio::test(start_paused = true)]
 async fn backers_that_accused_a_valid_block_are_not_the_first_choice_for_the_next() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let (client, pieces) = recording(&network, |to| match to {
         0..3 => Code::WrongBundle.because("a lie").into_response(),
         _ => heartbeats(to),
@@ -103,7 +111,7 @@ async fn backers_that_accused_a_valid_block_are_not_the_first_choice_for_the_nex
 
 #[tokio::test(start_paused = true)]
 async fn a_delivery_without_a_fresh_group_fetches_one_at_once() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let (client, pieces) = recording(&network, heartbeats);
     deliver_for(&client, &network.draft(network.info.included, 8), 100).await;
     assert_eq!(pieces.lock().len(), 3);
@@ -112,7 +120,7 @@ async fn a_delivery_without_a_fresh_group_fetches_one_at_once() {
 /// Bug 247. Whom a block is sent to within `ms`, if uploads are slow and only whole requests are
 /// answered.
 async fn sent_to(ms: u64, is_alive: bool) -> Vec<u16> {
-    let (network, sent) = (Network::new(10, "validators"), Arc::new(Mutex::new(Vec::new())));
+    let (network, sent) = (Network::new(16, "validators"), Arc::new(Mutex::new(Vec::new())));
     let noted = sent.clone();
     let client = network.client(move |request: Request| {
         let (is_health, is_ask) = (request.path.is_empty(), request.is_ask);
@@ -159,7 +167,7 @@ async fn proxies_end_a_delivery_only_if_they_leave_no_two_backers_and_are_not_al
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_stops_if_the_backer_refuses_after_all() {
-    let (network, bodies) = (Network::new(10, "validators"), Arc::new(Mutex::new(Vec::new())));
+    let (network, bodies) = (Network::new(16, "validators"), Arc::new(Mutex::new(Vec::new())));
     let unread = bodies.clone();
     let client = network.client(move |Request { is_ask, body, .. }| {
         unread.lock().push(body);

@@ -100,7 +100,7 @@ fn direct_but_busy(request: &Request) -> Response {
 }
 
 async fn prepared(bundle_bytes: usize, pause_ms: u64, refuses: bool) -> (Network, Client, Backers) {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let backers = Backers::of(&network);
     let (shared, pause) = (backers.clone(), Duration::from_millis(pause_ms));
     let client = network.client(move |request| shared.clone().answer(request, pause, refuses));
@@ -125,7 +125,7 @@ async fn until(is_so: impl Fn() -> bool) {
 #[tokio::test]
 async fn on_real_sockets_a_block_takes_the_padded_request_and_opens_no_connection() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let network = Network::new(10, &listener.local_addr().unwrap().to_string());
+    let network = Network::new(16, &listener.local_addr().unwrap().to_string());
     let (backers, connections) = (Backers::of(&network), Arc::new(Mutex::new(0)));
     let (shared, info, count) = (backers.clone(), network.info.clone(), connections.clone());
     let answer = async move |request: axum::extract::Request| {
@@ -203,7 +203,7 @@ async fn after_a_refusal_a_backer_is_sent_nothing_unasked() {
 
 #[tokio::test(start_paused = true)]
 async fn a_block_whose_open_request_breaks_goes_the_usual_way_at_once() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let backers = Backers::of(&network);
     let shared = backers.clone();
     let client = network.client(move |request: Request| {
@@ -225,7 +225,7 @@ async fn a_block_whose_open_request_breaks_goes_the_usual_way_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn the_last_group_takes_a_block_while_the_next_is_being_padded() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let backers = Backers::of(&network);
     let (shared, info) = (backers.clone(), Arc::new(Mutex::new(network.info.clone())));
     let (told, pause) = (info.clone(), Duration::from_millis(20));
@@ -248,7 +248,7 @@ async fn the_last_group_takes_a_block_while_the_next_is_being_padded() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backer_that_refuses_padding_is_left_alone_for_a_while() {
-    let (network, requests) = (Network::new(10, "validators"), Arc::new(Mutex::new(0)));
+    let (network, requests) = (Network::new(16, "validators"), Arc::new(Mutex::new(0)));
     let counted = requests.clone();
     let client = network.client(move |request: Request| {
         *counted.lock() += usize::from(request.path() == ["hand-in", "ahead"]);
@@ -261,7 +261,7 @@ async fn a_backer_that_refuses_padding_is_left_alone_for_a_while() {
 
 #[tokio::test(start_paused = true)]
 async fn a_warm_chains_group_is_fetched_without_a_delivery() {
-    let network = Network::new(10, "validators");
+    let network = Network::new(16, "validators");
     let backers = Backers::of(&network);
     let shared = backers.clone();
     let client =
