@@ -2,6 +2,7 @@
 
 mod crowds;
 mod forgeries;
+mod liars;
 mod piles;
 mod rules;
 mod world;
