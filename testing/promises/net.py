@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import hashlib
 import http.client
+import itertools
 import json
 import os
 import pathlib
@@ -273,6 +274,7 @@ class Net:
         self.genesis = str(folder / "genesis.json")
         self.file, self.lock, self.began = open(folder / "record.jsonl", "w"), threading.Lock(), time.monotonic()
         self.v, self.gateways, self.chains, self.liars, self.wires, self.far = [], [], [], [], None, None
+        self.gateway_ports = itertools.count(18200)
         self.env = {}  # For servers and commands.
         self.others = []  # Floods and lying servers.
         self.saved, self.saved_at, self.over, self.skipped_s = [], {}, threading.Event(), 0
@@ -457,7 +459,7 @@ class Net:
 
     def gateway(self, chain, key="a", options=()):
         name = f"g-{chain}" + (f"-{key}" if key != "a" else "")
-        home, port = self.folder / name, 18200 + len(self.gateways)
+        home, port = self.folder / name, next(self.gateway_ports)
         home.mkdir()
         command = [LATTICE, "gateway", "--genesis", self.genesis, "--chain", chain, "--key", str(self.folder / f"{key}.key"), *options]
         server = Server(self, name, port, home, command + ["--data", str(home / "data"), "--listen", f"{self.host}:{port}"])

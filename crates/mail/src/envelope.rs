@@ -151,8 +151,9 @@ impl Envelope {
     }
 
     fn next_mailbox(&self) -> Result<Mailbox, Flaw> {
-        if self.time_ms < self.mailbox.time_ms {
-            return Err(Flaw::TimeFalls(self.mailbox.time_ms));
+        // With no time and no rows, a mailbox would pass for none.
+        if self.time_ms < self.mailbox.time_ms.max(1) {
+            return Err(Flaw::TimeFalls(self.mailbox.time_ms.max(1)));
         } else if !self.letters.is_sorted_by(|one, next| one.sender() < next.sender()) {
             return Err(Flaw::Order);
         } else if self.taken() > MAX_TAKEN {
@@ -220,8 +221,20 @@ impl Opened {
     }
 
     /// The first step of R21. A checker then verifies each letter, and runs the rules on the body.
-    pub fn checked(header: &Header, bundle: &Bytes, fuel_limit: u64) -> Result<Self, Flaw> {
-        if header.parts != PartCount::ONE {
+    pub fn checked(
+        header: &Header,
+        bundle: &Bytes,
+        fuel_limit: u64,
+        rules_use_mail: impl Fn() -> bool,
+    ) -> Result<Self, Flaw> {
+        // A mailbox is for good, so no producer may begin one that the owner has not asked for.
+        let begins = header
+            .mail
+            .as_ref()
+            .is_some_and(|mail| mail.parent_mailbox == lattice_protocol::Digest::ZERO);
+        if begins && !rules_use_mail() {
+            return Err(Flaw::Unwanted);
+        } else if header.parts != PartCount::ONE {
             return Err(Flaw::Parts);
         }
         let opened = Self::within(bundle, fuel_limit)?;

@@ -29,6 +29,8 @@ use lattice_protocol::{ChainName, ProofError};
 pub enum Flaw {
     #[error("the bundle does not begin with a well-formed envelope")]
     Malformed,
+    #[error("only rules that import a function for mail can begin a mailbox")]
+    Unwanted,
     #[error("a block with mail has one part")]
     Parts,
     #[error("the envelope costs {cost} fuel, and the chain's limit is {limit}")]

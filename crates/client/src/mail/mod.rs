@@ -76,7 +76,8 @@ impl Client {
         if header.mail.is_none() {
             return self.runner().run_parts(rules, header.parent_head, bundle, header.parts);
         }
-        let opened = Opened::checked(header, &bundle, rules.limits.fuel)?;
+        let opened =
+            Opened::checked(header, &bundle, rules.limits.fuel, || Runner::uses_mail(rules))?;
         opened.envelope.verify(self.validator_set(), &header.chain)?;
         Ok(self.runner().run_opened(rules, header.parent_head, &opened)?.0)
     }

@@ -68,7 +68,7 @@ impl Gateway {
         let is_lacking =
             block.header.mail.is_some() && block.number > self.office.held.borrow().number;
         let (header, posted) = (block.header.clone(), bundle.clone());
-        let fits = move || Opened::checked(&header, &posted, u64::MAX).is_ok();
+        let fits = move || Opened::checked(&header, &posted, u64::MAX, || true).is_ok();
         if is_lacking && block.stage == Stage::Final && blocking(fits).await {
             self.keep_mail(&self.due_proof(block.number).await?, bundle).await;
         }

@@ -106,3 +106,19 @@ fn the_rules_see_the_blocks_time_and_their_strictest_age_ends_it() {
         absorb(&timed, &absorb(b"", &now(0)))
     );
 }
+
+/// Bug 740.
+#[test]
+fn no_producer_begins_a_mailbox_under_rules_without_mail() {
+    let mut world = World::new(4, 1);
+    let upgrade = ChainUpdate::Upgrade {
+        chain: chain(0),
+        sequence: 0,
+        rules: testing::rules(0),
+        from_number: 1,
+    };
+    world.net.step(&[world.net.chain_update(&world.net.producer, upgrade)]);
+    let prepared = world.prepare(0, &[0; 8], &[]).unwrap();
+    world.rejects(&world.honest(0, &prepared), "can begin a mailbox");
+    assert_eq!(world.verdict(&world.block(0, prepared.head, vec![0; 8].into(), None)), Ok(()));
+}
