@@ -4,7 +4,7 @@ mod common;
 
 use common::{Network, Running, eventually, free_address, get, lattice};
 use lattice_node::keyfile;
-use lattice_protocol::{Genesis, Seed};
+use lattice_protocol::{Genesis, Location, MAX_MOVES, Seed, Signed};
 use serde_json::Value;
 use std::{fs::File, process::Command};
 
@@ -77,9 +77,23 @@ fn validators_and_clients_follow_signed_moves() {
         let list = || get(api, "/v1/validators").filter(|all| all.contains(&api.to_string()));
         eventually("it is listed there", list);
     }
+    expect_no_liar_to_hide_the_moves(&network);
     expect_a_gateway_to_start(&network);
     let show = ["chain", "show", "toy", "--genesis=genesis.json"];
     assert!(lattice().args(show).current_dir(network.dir.path()).status().unwrap().success());
+}
+
+/// Bug 744. A liar has shown the client a location of its own that the relay chain never got.
+fn expect_no_liar_to_hide_the_moves(network: &Network) {
+    let news = |known: &[Location]| {
+        let path = format!("/v1/change/locations?known={}", Location::digest_of(known));
+        let all: Vec<Signed<Location>> =
+            serde_json::from_str(&get(network.configs[1].api, &path).unwrap()).unwrap();
+        Vec::from_iter(all.into_iter().map(|it| it.body))
+    };
+    let all = news(&[]);
+    let lie = Location { validator: 0, number: MAX_MOVES, ..all[0].clone() };
+    assert_eq!([all.len(), news(&all).len(), news(&[lie]).len()], [3, 0, 3]);
 }
 
 fn expect_a_gateway_to_start(network: &Network) {

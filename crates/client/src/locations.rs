@@ -35,8 +35,7 @@ impl Client {
 
     /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
     pub async fn learn_locations(&self) {
-        let known: u64 =
-            self.0.locations.lock().known.values().map(|it| u64::from(it.number)).sum();
+        let known = Location::digest_of(self.0.locations.lock().known.values());
         let path = &format!("/v1/change/locations?known={known}");
         let ask = |at| async move {
             let answer = carry(&self.0.reads, self.request(Method::GET, at, path)).await.ok()?;

@@ -1,6 +1,6 @@
-//! A validator's signed word on where it is, which relocations that of the genesis.
+//! A validator's signed word on where it is, which replaces that of the genesis.
 
-use crate::{ByValidator, Statement, ValidatorIndex};
+use crate::{ByValidator, Digest, Statement, ValidatorIndex};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,14 @@ pub struct Location {
 }
 
 impl Location {
+    /// Tells two lists apart. A sum of the numbers would not do, since a liar can sign its own as high as it likes.
+    pub fn digest_of<'a>(all: impl IntoIterator<Item = &'a Self>) -> Digest {
+        Digest::of(
+            "locations",
+            &Vec::from_iter(all.into_iter().map(|it| (it.validator, it.number))),
+        )
+    }
+
     /// What about it is out of range, if anything.
     ///
     /// Nobody reviews a location, and clients post bundles to it. A URL with a query or a fragment would

@@ -160,8 +160,8 @@ pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct KnownMoves {
-    /// Answer at once, and with nothing unless the locations' numbers add up to more than this.
-    known: Option<u64>,
+    /// Answer at once, and with nothing if the locations have this hash.
+    known: Option<Digest>,
 }
 
 /// The signed location of each validator that has moved.
@@ -175,6 +175,6 @@ pub async fn locations(
         Some(_) => api.validator.state(),
         None => api.current_state(Hint::default()).await?,
     };
-    let moves = state.locations().values().map(|it| u64::from(it.body.number)).sum();
-    Ok(Json(state.locations().values().filter(|_| Some(moves) > known).cloned().collect()))
+    let ours = Location::digest_of(state.locations().values().map(|it| &it.body));
+    Ok(Json(state.locations().values().filter(|_| Some(ours) != known).cloned().collect()))
 }
