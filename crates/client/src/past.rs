@@ -4,7 +4,7 @@
 //! the requests would multiply with every epoch. So the client asks each in turn, for its own blocks alone.
 
 use crate::{Client, Code, Error, Problem, wire::BlockStatus, wire::Stage};
-use lattice_protocol::{Digest, Genesis, Proposal};
+use lattice_protocol::{BlockId, Digest, Genesis, Proposal};
 
 /// What a client knows of the epoch before its own.
 #[derive(Clone, Default)]
@@ -68,6 +68,17 @@ impl Client {
                 if is_absent(no.code) && !is_first { epoch.earlier().await? } else { None };
             let Some(earlier) = earlier else { return Err(no.into()) };
             (epoch, later) = (earlier, Some(no));
+        }
+    }
+
+    /// That release proves no stage. But it was sealed, so a block has ended there or was never included.
+    pub(crate) async fn block_of_first_release(&self, id: BlockId) -> Result<BlockStatus, Error> {
+        match self.ruling(id).await {
+            Err(no) if no.code() == Some(Code::NotFinal) => {
+                let said = self.first(|at| self.claimed_status(at, id, None)).await?;
+                Ok(BlockStatus::new(&said.header, Stage::Received))
+            }
+            proof => Ok(BlockStatus::ruled(&proof?)),
         }
     }
 

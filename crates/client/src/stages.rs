@@ -26,7 +26,12 @@ impl Client {
     /// A block's proven status. One that is not on the relay chain is `received`. It misses nothing that
     /// was on the relay chain at this call, unless the client is [polling](Self::polling).
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
-        let read = |it: Self| async move { it.first_of_all(|at| it.status_at(at, id)).await };
+        let read = |it: Self| async move {
+            match it.validator_set().genesis().check_current() {
+                Ok(()) => it.first_of_all(|at| it.status_at(at, id)).await,
+                Err(_) => it.block_of_first_release(id).await,
+            }
+        };
         self.in_any_epoch(read, crate::past::inherited).await
     }
 
@@ -98,6 +103,10 @@ impl Client {
                 _ => Err(Code::NotFinal.because("not included yet").into()),
             }
         };
-        self.watch(ask).await
+        tokio::select! {
+            () = self.watch(ask) => {}
+            // Only a poll for its end is passed on to the earlier epochs.
+            _ = self.wait_ruling(id), if self.validator_set().epoch() > 1 => {}
+        }
     }
 }

@@ -132,7 +132,22 @@ impl DataDir {
     }
 
     pub fn clear_but(&self, mark: &str) -> std::io::Result<()> {
-        for name in names_in(&self.path).filter(|name| name != mark && name != LOST_AND_FOUND) {
+        self.remove(|name| name != mark && name != LOST_AND_FOUND)
+    }
+
+    /// Deletes what a validator has written here, but for its owner's mark. The directory may be a whole
+    /// disk, with keys or the next epoch's data on it.
+    pub fn clear_own(&self) -> std::io::Result<()> {
+        self.remove(|name| {
+            let store = name.strip_suffix("-bounds").unwrap_or(name);
+            STORES.iter().chain(&RECORD_OF_VOTES).any(|(own, _)| *own == store)
+                || ["ballast", "compiled", "inherited.json"].contains(&name)
+                || number_of_start(name).is_some()
+        })
+    }
+
+    fn remove(&self, goes: impl Fn(&str) -> bool) -> std::io::Result<()> {
+        for name in names_in(&self.path).filter(|name| goes(name)) {
             let path = self.path.join(name);
             if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
         }

@@ -157,7 +157,14 @@ impl ValidatorSet {
         let make = || {
             let (own, earlier) = links.split_last()?;
             let keys = exchanged(&self.genesis().keys(), &own.came, &own.left)?;
-            self.relative(own.predecessor, &keys, predecessor_apis, earlier.to_vec())
+            let format =
+                if self.lineage.is_carried { format::FIRST_GENESIS } else { format::GENESIS };
+            self.relative(
+                (own.predecessor, format.version),
+                &keys,
+                predecessor_apis,
+                earlier.to_vec(),
+            )
         };
         predecessor.get_or_init(make).as_ref()
     }
@@ -174,7 +181,7 @@ impl ValidatorSet {
 
     fn relative(
         &self,
-        hash: Digest,
+        (hash, version): (Digest, u8),
         keys: &[Keys],
         apis: &[String],
         links: Vec<Link>,
@@ -188,7 +195,7 @@ impl ValidatorSet {
             api: apis.get(index).cloned().unwrap_or_default(),
         };
         let genesis = Genesis {
-            version: format::GENESIS.version,
+            version,
             params: self.params().clone(),
             validators: keys.iter().enumerate().map(member).collect(),
             chains: Vec::new(),
@@ -261,7 +268,8 @@ impl ValidatorSet {
                 && keys == self.genesis().keys() => {}
             None => return Err(ProofError::OtherGenesis),
         }
-        self.relative(hash, &keys, &[], vec![link.clone()]).ok_or(ProofError::OtherGenesis)
+        self.relative((hash, format::GENESIS.version), &keys, &[], vec![link.clone()])
+            .ok_or(ProofError::OtherGenesis)
     }
 
     /// Runs `check` with the validators of the epoch that `proof` is from, if that is one of this
