@@ -1,7 +1,9 @@
-# Bug 504: After a change of validators, a wiped gateway may give no answer for an old id
+# Bug 504: After a change of validators, a wiped gateway could give no answer for an old id
 
-**Open.** On 82ec27c9, a gateway with an empty disk was asked about each id that its team had been given before two changes. For one it gave no definite answer in three minutes. Every bundle had become final once, and no answer was false.
+**Fixed.** It was never released. On 82ec27c9, a gateway with an empty disk was asked about each id that its team had been given before two changes. For one it gave no definite answer in three minutes. Every bundle had become final once, and no answer was false.
 
-**The likely cause,** by reading alone. The block was being spread when its epoch closed, so too few hold it to rebuild it. One of that epoch's four validators was gone for good, so nobody could show that either. Without the bundle a twin cannot be ruled in or out, and the answer stays 503.
+**The cause,** by reading. To tell whether the final block was its twin, the gateway fetched the *old* block's bundle. A block that was being spread when its epoch closed has too few holders to be rebuilt. With one of that epoch's four validators gone, nobody could deny it either, so the answer stayed 503.
 
-**The test.** `a_fifth_validator_joins_a_lost_key_is_replaced_and_one_leaves_while_a_chain_goes_on` failed so once, and has passed before. It is otherwise unchanged, but it has moved from the landing check to the long tier until this is fixed. The tutorial's test still changes validators in the landing check.
+**The fix.** Twins have the same bundle, so the gateway fetches that of the final block, which is owed, and compares it with the old header.
+
+**The test.** `a_fifth_validator_joins_a_lost_key_is_replaced_and_one_leaves_while_a_chain_goes_on` is back in the landing check, unchanged. It meets a half-spread block only by luck. Its first run after the fix found [bug 660](bug-660-received-with-a-final-twin.md).
