@@ -47,6 +47,7 @@ pub struct Counters {
     pub root_mismatches: Counter,
     pub reshuffles: Counter,
     pub stretches: Counter,
+    pub cut_short: Counter,
     pub deadline_ms: Gauge,
     pub votes_set_aside: Counter,
     pub sent_entries: CounterFamily<[(&'static str, &'static str); 1]>,
@@ -108,6 +109,8 @@ impl Shared {
             sent_entry_bytes: context.family("sent_entry_bytes", "Their bytes"),
             reshuffles: context.counter("reshuffles", "New seeds for the order of leaders"),
             stretches: context.counter("stretches", "Times that the deadline of a view grew"),
+            cut_short: context
+                .counter("cut_short", "Views given up on complaints or on two proposals"),
             deadline_ms: context.gauge("deadline_ms", "How long a view may last"),
             votes_set_aside: context
                 .counter("votes_set_aside", "Votes of known forgers, kept until they are needed"),

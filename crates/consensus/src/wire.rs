@@ -40,6 +40,12 @@ pub enum EngineMessage {
     Intent { view: u64, signature: BlsSignature, again: bool },
     /// The sum of a quorum's intents, which lets the votes to finalize leave.
     Intents { view: u64, signers: Signers, signature: BlsSignature },
+    /// "This view is hurried, and I have no block to vote for." It binds the sender to nothing.
+    Complaint { view: u64, signature: BlsSignature },
+    /// The sum of a majority's complaints, on which everybody votes to skip the view.
+    Complaints { view: u64, signers: Signers, signature: BlsSignature },
+    /// A leader's [`EngineVote`] to notarize, at second hand.
+    Proposal(Bytes),
 }
 
 /// The newest signatures of a starting validator that a peer holds, and how far the peer has got.

@@ -10,6 +10,7 @@ pub mod collector;
 mod config;
 mod deadline;
 pub mod hedge;
+mod hurry;
 mod latency;
 pub mod one_run;
 pub mod participation;
@@ -18,6 +19,7 @@ pub mod window;
 pub use backoff::Backoff;
 pub use config::Config;
 pub use deadline::Deadline;
+pub use hurry::Hurry;
 pub use latency::Latency;
 
 /// A validator's threads for checks, unless its operator says otherwise: all cores but one.

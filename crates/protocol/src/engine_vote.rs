@@ -45,9 +45,19 @@ impl BlsSignature {
         signers: &Signers,
         message: &[u8],
     ) -> bool {
-        let thresholds = validator_set.thresholds();
-        signers.fits(thresholds)
-            && signers.len() >= thresholds.quorum()
+        signers.len() >= validator_set.thresholds().quorum()
+            && self.is_sum_of(validator_set, signers, message)
+    }
+
+    /// Whether this is the sum of the votes of `signers`, who must be at least one.
+    pub fn is_sum_of(
+        &self,
+        validator_set: &ValidatorSet,
+        signers: &Signers,
+        message: &[u8],
+    ) -> bool {
+        signers.fits(validator_set.thresholds())
+            && !signers.is_empty()
             && self.point().is_some_and(|sum| {
                 let hashed = validator_set.hashed_under(MinSig::MESSAGE, message);
                 bls::verify(&validator_set.voting_sum(signers), &hashed, &sum)

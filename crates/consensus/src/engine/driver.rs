@@ -77,6 +77,14 @@ impl<E: Runtime> Driver<E> {
                 voice.only_skip_before(endorses_from);
                 voice.open_from(skips_from);
             }
+            Effect::GiveUp(view) => {
+                // While this is held, the engine cannot start the timers of a later view.
+                let schedule = shared.schedule.lock();
+                if schedule.view() == view {
+                    shared.counters.cut_short.inc();
+                    time.jump(Duration::from_millis(shared.timing.leader_ms() + 1));
+                }
+            }
             Effect::Stretch { percent } => time.stretch(context.current(), percent),
         }
     }

@@ -4,6 +4,7 @@
 //! needed to skip it. So that vote waits until any quorum can show that the view is over. In its
 //! place goes an *intent*, which binds nobody, and collectors add up a quorum of those.
 
+use super::tally::Tally;
 use crate::{handle::Shared, schedule::Schedule, wire::EngineMessage};
 use commonware_utils::union_unique;
 use lattice_net::To;
@@ -16,16 +17,6 @@ const NEAR_VIEWS: u64 = 8;
 /// What an intent signs.
 pub fn statement(validator_set: &ValidatorSet, view: u64) -> Vec<u8> {
     union_unique(&[&validator_set.namespace()[..], b"_INTENT"].concat(), &view.to_be_bytes())
-}
-
-#[derive(Default)]
-struct Tally {
-    heard: Signers,
-    /// Their sum holds.
-    sifted: Vec<(ValidatorIndex, BlsSignature)>,
-    unchecked: Vec<(ValidatorIndex, BlsSignature)>,
-    /// Those of known forgers, which count only when the others have not sufficed.
-    aside: Vec<(ValidatorIndex, BlsSignature)>,
 }
 
 /// What came of a message.
@@ -79,17 +70,14 @@ impl Intents {
         if !self.wants(&self.shared.schedule.lock(), view) {
             return Heard::default();
         }
-        let tally = self.tallies.entry(view).or_default();
-        if tally.heard.insert(intent.0) {
-            if sets_aside { &mut tally.aside } else { &mut tally.unchecked }.push(intent);
-        }
+        self.tallies.entry(view).or_default().add(intent, sets_aside);
         self.add_up(view)
     }
 
     /// A bare quorum needs even a forger that has been mended.
     pub fn admit_those_set_aside(&mut self, view: u64) -> Heard {
         if let Some(tally) = self.tallies.get_mut(&view) {
-            tally.unchecked.append(&mut tally.aside);
+            tally.admit_those_set_aside();
         }
         self.add_up(view)
     }
@@ -97,16 +85,8 @@ impl Intents {
     fn add_up(&mut self, view: u64) -> Heard {
         let set = &self.shared.validator_set;
         let Some(tally) = self.tallies.get_mut(&view) else { return Heard::default() };
-        let quorum = set.thresholds().quorum();
-        if tally.sifted.len() + tally.unchecked.len() < quorum {
-            return Heard::default();
-        }
-        let forgers = BlsSignature::spoilers(set, &statement(set, view), tally.unchecked.clone());
-        tally.sifted.extend(tally.unchecked.drain(..).filter(|(one, _)| !forgers.contains(one)));
-        let sifted = tally.sifted.iter().filter(|_| tally.sifted.len() >= quorum);
-        let signers = sifted.clone().map(|(signer, _)| *signer).collect();
-        let sum = BlsSignature::sum(sifted.map(|(_, signature)| *signature));
-        Heard { forgers, send: sum.and_then(|sum| self.accept(view, signers, sum)) }
+        let (forgers, sum) = tally.add_up(set, || statement(set, view), set.thresholds().quorum());
+        Heard { forgers, send: sum.and_then(|(signers, sum)| self.accept(view, signers, sum)) }
     }
 
     /// Checks a peer's sum. A genuine one is news only once, and a false one gets its sender banned.
@@ -134,7 +114,7 @@ impl Intents {
         signers: Signers,
         signature: BlsSignature,
     ) -> Option<(To, EngineMessage)> {
-        let heard = self.tallies.get(&view).map_or(0, |tally| tally.heard.len());
+        let heard = self.tallies.get(&view).map_or(0, Tally::heard);
         let collects = heard > self.shared.validator_set.thresholds().faulty()
             || self.shared.schedule.lock().collectors(view, 0).contains(&self.shared.me);
         let message = EngineMessage::Intents { view, signers, signature };

@@ -1,7 +1,11 @@
 //! The engine's signatures: those of [`EngineScheme`], behind a signer, and cheaper to check.
 
+use bytes::Bytes;
 use commonware_codec::{Copying, DecodeExt, Encode};
-use commonware_consensus::simplex::{scheme::Namespace, types::Subject};
+use commonware_consensus::simplex::{
+    scheme::Namespace,
+    types::{Notarize, Subject, Vote},
+};
 use commonware_cryptography::{
     Digest,
     bls12381::{
@@ -18,7 +22,7 @@ use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set, union_unique};
 #[cfg(doc)]
 use lattice_protocol::EngineScheme;
-use lattice_protocol::{BlsSignature, ValidatorIndex, ValidatorKeys, ValidatorSet};
+use lattice_protocol::{BlsSignature, EngineDigest, ValidatorIndex, ValidatorKeys, ValidatorSet};
 use rand_core::CryptoRng;
 use std::{
     fmt,
@@ -94,6 +98,30 @@ impl Voice {
     pub fn intent(&self, view: u64) -> BlsSignature {
         let Inner { validator_set, keys, .. } = &*self.0;
         BlsSignature::vote(validator_set, keys, &super::intents::statement(validator_set, view))
+    }
+
+    /// Signs the complaint that the block of `view` has not come.
+    pub fn complaint(&self, view: u64) -> BlsSignature {
+        let Inner { validator_set, keys, .. } = &*self.0;
+        BlsSignature::vote(validator_set, keys, &super::complaints::statement(validator_set, view))
+    }
+
+    /// Decodes a vote to notarize, with the signer that it names.
+    pub fn proposal(encoded: &Bytes) -> Option<(ValidatorIndex, Notarize<Self, EngineDigest>)> {
+        let Ok(Vote::<Self, _>::Notarize(vote)) = Vote::decode(encoded.clone()) else {
+            return None;
+        };
+        Some((vote.attestation.signer.get().try_into().ok()?, vote))
+    }
+
+    pub fn is_genuine(
+        &self,
+        Notarize { proposal, attestation }: Notarize<Self, EngineDigest>,
+    ) -> bool {
+        let signer = [attestation.signer.get() as ValidatorIndex].into_iter().collect();
+        let message = self.message(Subject::Notarize { proposal: &proposal });
+        ours(&attestation.signature)
+            .is_some_and(|it| it.is_sum_of(&self.0.validator_set, &signer, &message))
     }
 
     fn message<D: Digest>(&self, subject: Subject<D>) -> Vec<u8> {

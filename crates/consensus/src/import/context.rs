@@ -17,6 +17,7 @@ use std::sync::Arc;
 /// The end of some work on the disk or on a worker.
 pub enum Done {
     Built(Box<(Block, Outcome)>, oneshot::Sender<EngineDigest>),
+    Rehearsed,
     Applied(Digest, Option<Outcome>),
     Rebuilt(Option<Box<Block>>, UnderWay),
     Stored(Digest),

@@ -33,6 +33,14 @@ pub trait Dial: Clone + Send + Sync + 'static {
 
     /// How long a wait takes, by the runtime's clock, that takes `nominal` by this one.
     fn real_length(&self, nominal: Duration) -> Duration;
+
+    /// Runs a `wait` of the runtime's. A clock that jumps may end it sooner.
+    fn wait(
+        self,
+        wait: impl Future<Output = ()> + Send + 'static,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        wait
+    }
 }
 
 /// A clock that is some milliseconds ahead or behind.
@@ -183,7 +191,7 @@ impl<E: Clock, D: Dial> Clock for WithDisk<E, D> {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, D> {
-        self.inner.sleep(self.dial.real_length(duration))
+        self.dial.clone().wait(self.inner.sleep(self.dial.real_length(duration)))
     }
 
     fn sleep_until(

@@ -42,6 +42,13 @@ impl<R: CryptoRng> Bridge<R> {
                 let heard = self.intents.check(from, view, signers, signature);
                 self.act_on(heard, now_ms);
             }
+            EngineMessage::Complaint { view, signature } => {
+                self.hear_complaint(from, view, signature)
+            }
+            EngineMessage::Complaints { view, signers, signature } => {
+                self.hear_complaints(from, view, signers, signature);
+            }
+            EngineMessage::Proposal(proposal) => self.hear_proposal(from, proposal),
             EngineMessage::Resolver(message) => self.pass_in(Channel::Resolver, from, message),
         }
     }
@@ -64,7 +71,7 @@ impl<R: CryptoRng> Bridge<R> {
         }
         drop(schedule);
         self.send(sends);
-        if self.router.knows(about) {
+        if self.router.knows(about) || leads && !self.heeds_leader(from, about, &vote) {
             return;
         }
         // Finding a forgery is costly, so a forger's vote counts only when the others have not

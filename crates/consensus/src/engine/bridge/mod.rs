@@ -4,6 +4,7 @@
 //! [driver](super::driver) carries out in order.
 
 mod hearing;
+mod hurrying;
 mod speaking;
 mod standing;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 use super::{
     News, Standing,
     announcer::Announcer,
+    complaints::Case,
     intents::{Heard, Intents},
     ports::{Channel, sign_of_life},
     record::VoteRecord,
@@ -25,12 +27,13 @@ use crate::{
     wire::{self, About, EngineMessage, Kind, Shown},
 };
 use bytes::Bytes;
+use hurrying::Watch;
 use lattice_net::To;
 use lattice_protocol::{BlsSignature, ValidatorIndex};
 use rand_core::CryptoRng;
 use speaking::Held;
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -71,6 +74,8 @@ pub enum Effect {
     Stretch {
         percent: u32,
     },
+    /// The deadline of this view passes now.
+    GiveUp(u64),
 }
 
 pub struct Bridge<R> {
@@ -104,6 +109,12 @@ pub struct Bridge<R> {
     announcer: Announcer,
     /// The view after the newest certificate, and since when.
     entered: (u64, u64),
+    watched: Watch,
+    cases: BTreeMap<u64, Case>,
+    /// The newest view whose proposal has come, and when.
+    proposed: (u64, u64),
+    /// The newest view that complaints ended after our patience had run out.
+    cut_short: u64,
     /// Genuine certificates that the engine has yet to take, and when they are passed in again.
     offered: Vec<(About, Bytes)>,
     offer_again_ms: u64,
@@ -126,6 +137,10 @@ impl<R: CryptoRng> Bridge<R> {
             held: VecDeque::new(),
             announcer: Announcer::default(),
             entered: (0, 0),
+            watched: Watch::default(),
+            cases: BTreeMap::new(),
+            proposed: (0, 0),
+            cut_short: 0,
             offered: Vec::new(),
             offer_again_ms: 0,
             version: 0,
@@ -161,6 +176,9 @@ impl<R: CryptoRng> Bridge<R> {
         match note {
             Note::Vote(vote) => {
                 self.version += u64::from(self.record.add_vote(about(&vote), &vote));
+                if about(&vote).kind == Kind::Nullify {
+                    self.note_skip(about(&vote).view);
+                }
                 self.hold(Held::Vote(about(&vote), vote));
             }
             Note::Certificate(bytes) if self.router.knows(about(&bytes)) => {}
@@ -175,9 +193,11 @@ impl<R: CryptoRng> Bridge<R> {
                 }
                 self.record.add_certificate(about(&bytes), &bytes);
                 self.oldest_kept = self.oldest_kept.max(self.record.forget_old_views());
+                self.watch_certificate(about(&bytes));
                 self.hold(Held::Certificate(about(&bytes), bytes));
             }
             Note::Certified(view) => {
+                self.watch(view + 1);
                 self.record.add_certified(view);
                 self.oldest_kept = self.oldest_kept.max(self.record.forget_old_views());
             }
@@ -212,6 +232,7 @@ impl<R: CryptoRng> Bridge<R> {
         self.send(sends);
         overdue.into_iter().for_each(|slot| self.admit_votes_set_aside(slot, now_ms));
         let announce_ms = self.announce(now_ms);
+        self.lose_patience();
         self.shake_hands(now_ms);
         self.offer_again(now_ms);
         self.release();
@@ -220,7 +241,8 @@ impl<R: CryptoRng> Bridge<R> {
         } else {
             self.shared.timing.leader_timeout_ms
         };
-        announce_ms.min(now_ms + idle_ms).min(self.router.next_retry_ms().unwrap_or(u64::MAX))
+        let timers = [self.router.next_retry_ms(), self.watched.due_ms].into_iter().flatten();
+        timers.fold(announce_ms.min(now_ms + idle_ms), u64::min)
     }
 
     /// The record's version, if that has yet to be synced.

@@ -106,10 +106,14 @@ impl<R: CryptoRng> Bridge<R> {
     /// Learns from how long a view lasted, if this is the certificate that ends it.
     fn adapt_deadline(&mut self, about: About, now_ms: u64) {
         let (view, entered_ms) = self.entered;
-        let deadline = &mut self.shared.schedule.lock().deadline;
-        if about.view == view && deadline.observe(now_ms - entered_ms, about.kind != Kind::Nullify)
-        {
+        let schedule = &mut *self.shared.schedule.lock();
+        let deadline = &mut schedule.deadline;
+        // A view that was cut short counts as a time-out, so too many of them end the hurry.
+        let least_ms = if self.cut_short == view { deadline.ms() } else { 0 };
+        let lasted_ms = least_ms.max(now_ms - entered_ms);
+        if about.view == view && deadline.observe(lasted_ms, about.kind != Kind::Nullify) {
             self.shared.counters.stretches.inc();
+            schedule.hurry.note_slow_network(view);
         }
         if about.view >= view {
             self.entered = (about.view + 1, now_ms);
