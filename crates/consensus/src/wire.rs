@@ -46,6 +46,8 @@ pub enum EngineMessage {
     Complaints { view: u64, signers: Signers, signature: BlsSignature },
     /// A leader's [`EngineVote`] to notarize, at second hand.
     Proposal(Bytes),
+    /// To its leader: "This view is hurried, so do not wait for work."
+    Hurry { view: u64 },
 }
 
 /// The newest signatures of a starting validator that a peer holds, and how far the peer has got.

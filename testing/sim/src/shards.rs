@@ -4,9 +4,9 @@
 //! keeps the links, the producers and the checker. Time passes in short rounds: first all shards
 //! play a round at once, and then the main thread plays it while they wait. A shard changes nothing
 //! that another can see. What it has for the main thread waits for the round's end, and is then
-//! done in a fixed order.
+//! done in a fixed order. Only the links' queues are worked out while the shards play.
 
-use crate::{Setup, cpu, net::GRAIN, world};
+use crate::{Net, Setup, cpu, net::GRAIN, world};
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
 use futures::FutureExt;
 use std::{
@@ -65,7 +65,7 @@ pub struct Shards {
 }
 
 impl Shards {
-    pub fn start(main: &Context, setup: &Setup) -> Self {
+    pub fn start(main: &Context, setup: &Setup, net: Arc<Net>) -> Self {
         let Some(hardware) = setup.hardware.filter(|_| setup.is_sharded) else {
             return Self::default();
         };
@@ -75,15 +75,16 @@ impl Shards {
         let seeds = (1..=SHARDS as u64).map(|index| setup.seed ^ (index << 32));
         let start = |seed| Shard::start(seed, hardware.bundle_scale, ending.clone());
         let (shards, contexts) = seeds.map(start).unzip();
-        main.child("shards").spawn(move |clock| play_rounds(clock, shards, round.max(GRAIN)));
+        main.child("shards").spawn(move |clock| play_rounds(clock, shards, net, round.max(GRAIN)));
         Self { contexts, ending: Some(ending) }
     }
 }
 
-async fn play_rounds(clock: Context, shards: Vec<Shard>, round: Duration) {
+async fn play_rounds(clock: Context, shards: Vec<Shard>, net: Arc<Net>, round: Duration) {
     loop {
         let end = clock.current() + round;
         shards.iter().for_each(|shard| shard.rounds.send(end).expect("a shard waits"));
+        net.work_ahead(round);
         // All must have stopped before the first deed.
         let deeds = Vec::from_iter(shards.iter().map(|it| it.deeds.recv().expect("a shard runs")));
         for deed in deeds.into_iter().flatten() {

@@ -1,9 +1,10 @@
 //! What hostile leaders, collectors and forgers can cost, and how soon views resume after an outage.
 
-use crate::net::{Net, run};
+use crate::net::{Net, run, run_with};
 use bytes::Bytes;
 use lattice_consensus::wire::{About, EngineMessage, Kind};
 use lattice_net::Lane;
+use lattice_policy::Config;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -41,10 +42,22 @@ fn longest_gap_ms(net: &Net) -> u64 {
     times.windows(2).map(|two| two[1] - two[0]).max().unwrap()
 }
 
-/// They announce themselves, vote for their blocks, and send the blocks to nobody.
 #[test]
-fn each_of_eight_withholding_leaders_in_a_row_costs_one_deadline() {
-    run(25, 31, async |net| {
+fn of_eight_withholding_leaders_in_a_row_only_two_cost_a_deadline() {
+    let gap_ms = eight_withholding_leaders_ms(Config::default());
+    assert!((2 * DEADLINE_MS..4 * DEADLINE_MS).contains(&gap_ms), "{gap_ms}");
+}
+
+#[test]
+fn each_of_eight_withholding_leaders_in_a_row_costs_one_deadline_without_a_hurry() {
+    let gap_ms = eight_withholding_leaders_ms(Config { hurried_views: 0, ..Config::default() });
+    assert!((8 * DEADLINE_MS..8 * DEADLINE_MS + 900).contains(&gap_ms), "{gap_ms}");
+}
+
+/// They announce themselves, vote for their blocks, and send the blocks to nobody.
+fn eight_withholding_leaders_ms(policy: Config) -> u64 {
+    let mut gap_ms = 0;
+    run_with(policy, 25, 31, async |net| {
         net.advance(2, 5000).await;
         let first = net.last_signed(0) + 3;
         let hostile: Vec<_> = (first..first + 8).map(|view| net.rotation.leader(view)).collect();
@@ -53,9 +66,9 @@ fn each_of_eight_withholding_leaders_in_a_row_costs_one_deadline() {
         });
         let top = net.top();
         net.until("the run is over", 120_000, |net| net.top() > top + 6).await;
-        let gap_ms = longest_gap_ms(net);
-        assert!((8 * DEADLINE_MS..8 * DEADLINE_MS + 900).contains(&gap_ms), "{gap_ms}");
+        gap_ms = longest_gap_ms(net);
     });
+    gap_ms
 }
 
 #[test]

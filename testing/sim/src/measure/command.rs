@@ -58,6 +58,9 @@ pub struct Scripted {
     // `Setup::quick` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario")]
     quick: bool,
+    /// Write the stages of each final block to this file, as CSV.
+    #[arg(long, value_name = "FILE", requires = "scenario")]
+    blocks: Option<PathBuf>,
     /// Save time: run the validators on 16 threads. It implies --quick.
     // `Setup::is_sharded` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "scenario", conflicts_with = "cores")]
@@ -141,6 +144,9 @@ impl Scripted {
         let figures = measure(&plan).map_err(|failure| format!("{failure:?}"))?;
         print_classes(&figures.classes(&script.scenario));
         print!("{figures}");
+        if let Some(file) = &self.blocks {
+            fs::write(file, figures.blocks_csv())?;
+        }
         if print_counts {
             figures.counts.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
         }

@@ -44,6 +44,19 @@ impl Figures {
         plan.classes(&Vec::from_iter(self.journeys.iter().map(wait)))
     }
 
+    /// One line for each final block, with a line of titles. Times are in milliseconds.
+    pub fn blocks_csv(&self) -> String {
+        let line = |one: &Journey| {
+            let (timeline, stages) = (one.timeline.as_ref()?, self.stages_ms(one)?);
+            let (due, stages) =
+                (self.on_clock(one.made_ms), stages.map(|ms| ms.to_string()).join(","));
+            let disputed = u8::from(timeline.disputed_ms.is_some());
+            Some(format!("{},{due},{stages},{},{disputed}\n", one.chain, timeline.level))
+        };
+        let lines = String::from_iter(self.journeys.iter().filter_map(line));
+        format!("chain,due,saved,included,drawn,approved,proven,level,disputed\n{lines}")
+    }
+
     fn measured(&self, scenario: &Scenario, plan: &Plan) -> Measured {
         let times = |one: &Journey| {
             (self.on_clock(one.made_ms), self.proven_ms(one).map(|ms| self.on_clock(ms)))

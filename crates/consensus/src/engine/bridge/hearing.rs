@@ -48,6 +48,11 @@ impl<R: CryptoRng> Bridge<R> {
             EngineMessage::Complaints { view, signers, signature } => {
                 self.hear_complaints(from, view, signers, signature);
             }
+            EngineMessage::Hurry { view } => {
+                if self.shared.schedule.lock().note_urged(view) {
+                    self.effects.push(Effect::Tell(News::Entered));
+                }
+            }
             EngineMessage::Proposal(proposal) => self.hear_proposal(from, proposal),
             EngineMessage::Resolver(message) => self.pass_in(Channel::Resolver, from, message),
         }
@@ -78,6 +83,9 @@ impl<R: CryptoRng> Bridge<R> {
         // sufficed. It cannot be ignored: a bare quorum needs even one who has been mended.
         if has_forged && !leads && !self.router.is_overdue(about) {
             self.shared.counters.votes_set_aside.inc();
+            let view = self.shared.schedule.lock().view();
+            self.aside.entry((about.view, about.kind)).or_default().insert(from, vote);
+            self.aside.retain(|(of, _), _| of.abs_diff(view) <= NEAR_VIEWS);
         } else {
             self.pass_in(Channel::Votes, from, vote);
         }
@@ -100,11 +108,8 @@ impl<R: CryptoRng> Bridge<R> {
             let heard = self.intents.admit_those_set_aside(view);
             self.act_on(heard, now_ms);
         }
-        let everybody = self.shared.validator_set.thresholds().indices();
-        for peer in everybody.filter(|&peer| self.blocks.is_blocked(peer, now_ms)) {
-            if let Some(vote) = self.sightings.vote(peer, view, kind) {
-                self.effects.push(Effect::PassIn(Channel::Votes, peer, vote));
-            }
+        for (peer, vote) in self.aside.remove(&(view, kind)).unwrap_or_default() {
+            self.pass_in(Channel::Votes, peer, vote);
         }
     }
 }

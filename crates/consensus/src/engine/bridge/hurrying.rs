@@ -8,17 +8,15 @@ use super::*;
 use crate::engine::complaints::Case;
 use lattice_protocol::Signers;
 
-/// Nothing is kept about a view that is further than this from ours.
-const NEAR_VIEWS: u64 = 2;
-
 /// The view that the engine is in.
 #[derive(Default)]
 pub(super) struct Watch {
     view: u64,
     began_ms: u64,
     patience_ms: u64,
-    /// When the collectors are told of it next. `None` if it is not hurried.
+    /// When the collectors are told of it next.
     pub due_ms: Option<u64>,
+    is_telling: bool,
     is_overdue: bool,
     /// Which collectors are told, as for a vote.
     attempt: u32,
@@ -39,8 +37,18 @@ impl<R: CryptoRng> Bridge<R> {
         let leader = schedule.leader(view);
         let is_absent = !schedule.expects(leader, view)
             || self.sightings.vote(leader, view, Kind::Nullify).is_some();
+        // Liars can make a view late for all but the coming leaders.
+        if due_ms.is_some()
+            && leader != self.shared.me
+            && schedule.collectors(view, 1).contains(&self.shared.me)
+        {
+            self.effects.push(Effect::Send(To::One(leader), EngineMessage::Hurry { view }));
+        }
         drop(schedule);
-        self.watched = Watch { view, began_ms, patience_ms, due_ms, ..Watch::default() };
+        // The first view after a start waits for us, and shows nothing about its leader.
+        let is_telling = self.watched.view > 0 && self.voice.signs_in(view);
+        self.watched =
+            Watch { view, began_ms, patience_ms, due_ms, is_telling, ..Watch::default() };
         self.cases = self.cases.split_off(&view.saturating_sub(NEAR_VIEWS));
         if self.is_proven(view) {
             self.report(view);
@@ -53,7 +61,7 @@ impl<R: CryptoRng> Bridge<R> {
     pub(super) fn watch_certificate(&mut self, About { view, kind, .. }: About) {
         if view >= self.watched.view && !std::mem::replace(&mut self.watched.is_over, true) {
             self.watched.due_ms = None;
-            if view == self.watched.view {
+            if view == self.watched.view && self.watched.is_telling {
                 self.learn(kind != Kind::Nullify);
             }
         }
@@ -75,7 +83,7 @@ impl<R: CryptoRng> Bridge<R> {
         if is_notarized && of_view == view {
             schedule.hurry.note_arrival(took_ms);
         }
-        if is_hurried && !is_notarized && lasted_ms >= patience_ms {
+        if (is_hurried || self.is_proven(view)) && !is_notarized && lasted_ms >= patience_ms {
             self.cut_short = view;
         }
         let is_late = self.cut_short == view || lasted_ms >= timing.late_ms();
@@ -86,7 +94,7 @@ impl<R: CryptoRng> Bridge<R> {
 
     /// Tells the collectors once our patience has run out, and more of them if nothing comes of it.
     pub(super) fn lose_patience(&mut self) {
-        let Watch { view, patience_ms, is_overdue, has_complained, .. } = self.watched;
+        let Watch { view, patience_ms, is_overdue, has_complained, has_skipped, .. } = self.watched;
         if self.watched.due_ms.is_none_or(|due_ms| self.now_ms < due_ms) {
             return;
         }
@@ -94,7 +102,7 @@ impl<R: CryptoRng> Bridge<R> {
         self.watched.due_ms = (!is_overdue).then_some(self.now_ms + patience_ms / 2);
         self.cases.entry(view).or_default().told.clear();
         let is_held = self.shared.schedule.lock().held.0 == view;
-        if has_complained || !is_held {
+        if has_complained || has_skipped || !is_held {
             self.watched.has_complained = false;
             self.complain(view);
             self.effects.push(Effect::Tell(News::Overdue(Some(view))));
@@ -104,7 +112,8 @@ impl<R: CryptoRng> Bridge<R> {
 
     fn complain(&mut self, view: u64) {
         let schedule = self.shared.schedule.lock();
-        let is_due = view == self.watched.view && schedule.is_hurried(view);
+        let is_due =
+            view == self.watched.view && (schedule.is_hurried(view) || self.watched.is_overdue);
         if !is_due || self.watched.has_complained || self.is_proven(view) {
             return;
         }
@@ -231,6 +240,15 @@ impl<R: CryptoRng> Bridge<R> {
             return;
         }
         self.complain(view);
+        // We have passed over its leader. If that does not end it, some may be hurried and waiting.
+        let Watch { began_ms, patience_ms, has_complained, is_over, .. } = self.watched;
+        if !has_complained
+            && !is_over
+            && !self.is_proven(view)
+            && self.now_ms < began_ms + patience_ms / 2
+        {
+            self.watched.due_ms = Some(self.now_ms + self.shared.schedule.lock().deadline.ms() / 4);
+        }
         let leader = self.shared.schedule.lock().leader(view);
         if let Some(vote) = self.sightings.vote(leader, view, Kind::Nullify) {
             self.pass_in(Channel::Votes, leader, vote);

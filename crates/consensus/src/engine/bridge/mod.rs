@@ -41,6 +41,8 @@ const HANDSHAKE_TICK_MS: u64 = 50;
 /// Simplex frees a view only when a later one is final. Once this many have ended without one,
 /// notarized or skipped, it is started anew from the record.
 const RENEWAL_VIEWS: usize = 256;
+/// Nothing is kept about a view that is further than this from ours.
+const NEAR_VIEWS: u64 = 2;
 
 /// What the bridge is told, by the engine or by the importer.
 pub enum Note {
@@ -104,6 +106,8 @@ pub struct Bridge<R> {
     shaken_ms: u64,
     budgets: Budgets,
     blocks: BanList,
+    /// Known forgers' votes, until they are needed.
+    aside: BTreeMap<(u64, Kind), BTreeMap<ValidatorIndex, Bytes>>,
     /// How many certificates of each known forger are checked.
     forgers_budgets: Budgets,
     announcer: Announcer,
@@ -133,6 +137,7 @@ impl<R: CryptoRng> Bridge<R> {
             sightings: Sightings::new(size),
             budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
             blocks: BanList::new(size),
+            aside: BTreeMap::new(),
             forgers_budgets: Budgets::new(size, 1),
             held: VecDeque::new(),
             announcer: Announcer::default(),
