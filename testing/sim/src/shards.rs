@@ -57,6 +57,12 @@ pub async fn across<T>(work: impl Future<Output = T>) -> T {
     .await
 }
 
+/// How long a round is, if the run has shards.
+pub fn round(setup: &Setup) -> Option<Duration> {
+    let hardware = setup.hardware.filter(|_| setup.is_sharded)?;
+    Some(GRAIN.max(Duration::from_millis(hardware.round_trip_ms) / ROUNDS_PER_ROUND_TRIP))
+}
+
 #[derive(Default)]
 pub struct Shards {
     /// None if the run has only one thread.
@@ -66,16 +72,15 @@ pub struct Shards {
 
 impl Shards {
     pub fn start(main: &Context, setup: &Setup, net: Arc<Net>) -> Self {
-        let Some(hardware) = setup.hardware.filter(|_| setup.is_sharded) else {
+        let Some((hardware, round)) = setup.hardware.zip(round(setup)) else {
             return Self::default();
         };
         assert!(setup.quick && setup.hosts.is_none(), "disks and hosts are followed on one thread");
-        let round = Duration::from_millis(hardware.round_trip_ms) / ROUNDS_PER_ROUND_TRIP;
         let ending = Ending(Arc::new(Barrier::new(SHARDS + 1)));
         let seeds = (1..=SHARDS as u64).map(|index| setup.seed ^ (index << 32));
         let start = |seed| Shard::start(seed, hardware.bundle_scale, ending.clone());
         let (shards, contexts) = seeds.map(start).unzip();
-        main.child("shards").spawn(move |clock| play_rounds(clock, shards, net, round.max(GRAIN)));
+        main.child("shards").spawn(move |clock| play_rounds(clock, shards, net, round));
         Self { contexts, ending: Some(ending) }
     }
 }

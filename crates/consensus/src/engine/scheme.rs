@@ -84,10 +84,13 @@ impl Voice {
         match subject {
             Subject::Nullify { round } => self.signs_in(round.view().get()),
             Subject::Notarize { proposal } | Subject::Finalize { proposal } => {
-                let view = proposal.round.view().get();
-                self.signs_in(view) && view >= self.0.endorses_from.load(Ordering::SeqCst)
+                self.endorses_in(proposal.round.view().get())
             }
         }
+    }
+
+    pub fn endorses_in(&self, view: u64) -> bool {
+        self.signs_in(view) && view >= self.0.endorses_from.load(Ordering::SeqCst)
     }
 
     pub fn signs_in(&self, view: u64) -> bool {

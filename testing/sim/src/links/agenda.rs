@@ -15,7 +15,7 @@ pub struct Agenda<E> {
     heap: BinaryHeap<Reverse<(Key, usize)>>,
     places: Slab<E>,
     /// Most events wait here, where they need no sorting.
-    in_order: [VecDeque<(Key, E)>; 2],
+    in_order: VecDeque<(Key, E)>,
     counter: u64,
 }
 
@@ -36,19 +36,16 @@ impl<E> Agenda<E> {
         self.heap.push(Reverse((key, place)));
     }
 
-    /// For an event that is no earlier than the last one that was added to this `line`.
-    pub fn append(&mut self, line: usize, at: Duration, event: E) {
+    /// For an event that is no earlier than the last one that was added in this way.
+    pub fn append(&mut self, at: Duration, event: E) {
         let key = self.key(at);
-        debug_assert!(self.in_order[line].back().is_none_or(|last| last.0 < key));
-        self.in_order[line].push_back((key, event));
+        debug_assert!(self.in_order.back().is_none_or(|last| last.0 < key));
+        self.in_order.push_back((key, event));
     }
 
     fn first(&self) -> Option<Key> {
         let sorted = self.heap.peek().map(|Reverse(first)| first.0);
-        sorted
-            .into_iter()
-            .chain(self.in_order.iter().filter_map(|line| Some(line.front()?.0)))
-            .min()
+        sorted.into_iter().chain(self.in_order.front().map(|first| first.0)).min()
     }
 
     pub fn due(&self) -> Option<Duration> {
@@ -58,11 +55,7 @@ impl<E> Agenda<E> {
     /// The first event and its time, if that has come.
     pub fn take(&mut self, now: Duration) -> Option<(Duration, E)> {
         let key = self.first().filter(|key| key.0 <= now.as_nanos() as u64)?;
-        let event = match self
-            .in_order
-            .iter_mut()
-            .find_map(|line| line.pop_front_if(|first| first.0 == key))
-        {
+        let event = match self.in_order.pop_front_if(|first| first.0 == key) {
             Some((_, event)) => event,
             None => {
                 let Reverse((_, place)) = self.heap.pop()?;

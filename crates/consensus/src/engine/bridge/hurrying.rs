@@ -45,8 +45,8 @@ impl<R: CryptoRng> Bridge<R> {
             self.effects.push(Effect::Send(To::One(leader), EngineMessage::Hurry { view }));
         }
         drop(schedule);
-        // The first view after a start waits for us, and shows nothing about its leader.
-        let is_telling = self.watched.view > 0 && self.voice.signs_in(view);
+        // The first views after a start may wait for us, and show nothing about their leaders.
+        let is_telling = self.watched.view > 0 && self.voice.endorses_in(view);
         self.watched =
             Watch { view, began_ms, patience_ms, due_ms, is_telling, ..Watch::default() };
         self.cases = self.cases.split_off(&view.saturating_sub(NEAR_VIEWS));
