@@ -81,7 +81,6 @@ impl<E: Runtime> Driver<E> {
                 // While this is held, the engine cannot start the timers of a later view.
                 let schedule = shared.schedule.lock();
                 if schedule.view() == view {
-                    shared.counters.cut_short.inc();
                     time.jump(Duration::from_millis(shared.timing.leader_ms() + 1));
                 }
             }

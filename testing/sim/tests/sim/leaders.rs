@@ -17,6 +17,14 @@ fn timeouts(world: &World) -> u64 {
     counts.0.iter().filter(|(name, _)| timed_out(name)).map(|(_, count)| count).sum()
 }
 
+/// Views that were given up although their leader was expected. In a hurry, the engine counts an
+/// absent leader's view as timed out, and otherwise as one without a proposal.
+fn failures(world: &World) -> u64 {
+    let counts = world.counts();
+    let missing = counts.0.iter().filter(|(name, _)| name.ends_with("MissingProposal"));
+    timeouts(world) + missing.map(|(_, count)| count).sum::<u64>() - counts.get("log_skipped")
+}
+
 #[test]
 fn the_order_changes_with_the_beacon_and_survives_restarts_and_snapshots() {
     let setup = Setup { block_time_ms: 100, period_heights: 12, ..Setup::new(1, 7) };
@@ -47,9 +55,9 @@ fn the_order_changes_with_the_beacon_and_survives_restarts_and_snapshots() {
         // From here on every view needs the validator that lost its disk.
         world.machines[1..3].iter_mut().for_each(Machine::crash);
         world.run_heights(8).await;
-        let before = timeouts(world);
+        let before = failures(world);
         world.run_heights(30).await;
-        world.require(timeouts(world) == before, "all agree on the order after the restart");
+        world.require(failures(world) == before, "all agree on the order after the restart");
     })
     .unwrap();
 }

@@ -16,6 +16,8 @@ pub(super) struct Watch {
     patience_ms: u64,
     /// When the collectors are told of it next.
     pub due_ms: Option<u64>,
+    /// Its leader is connected, and has announced itself.
+    is_expected: bool,
     is_telling: bool,
     is_overdue: bool,
     /// Which collectors are told, as for a vote.
@@ -35,8 +37,8 @@ impl<R: CryptoRng> Bridge<R> {
         let (began_ms, patience_ms) = (self.now_ms, schedule.patience_ms());
         let due_ms = schedule.is_hurried(view).then_some(began_ms + patience_ms);
         let leader = schedule.leader(view);
-        let is_absent = !schedule.expects(leader, view)
-            || self.sightings.vote(leader, view, Kind::Nullify).is_some();
+        let is_expected = schedule.expects(leader, view);
+        let is_absent = !is_expected || self.sightings.vote(leader, view, Kind::Nullify).is_some();
         // Liars can make a view late for all but the coming leaders.
         if due_ms.is_some()
             && leader != self.shared.me
@@ -47,8 +49,15 @@ impl<R: CryptoRng> Bridge<R> {
         drop(schedule);
         // The first views after a start may wait for us, and show nothing about their leaders.
         let is_telling = self.watched.view > 0 && self.voice.endorses_in(view);
-        self.watched =
-            Watch { view, began_ms, patience_ms, due_ms, is_telling, ..Watch::default() };
+        self.watched = Watch {
+            view,
+            began_ms,
+            patience_ms,
+            due_ms,
+            is_expected,
+            is_telling,
+            ..Watch::default()
+        };
         self.cases = self.cases.split_off(&view.saturating_sub(NEAR_VIEWS));
         if self.is_proven(view) {
             self.report(view);
@@ -268,6 +277,8 @@ impl<R: CryptoRng> Bridge<R> {
         self.send(news.into_iter().map(|message| (to.clone(), message)).collect());
         let Watch { has_skipped, is_over, .. } = self.watched;
         if is_proven && view == self.watched.view && !has_skipped && !is_over {
+            let counters = &self.shared.counters;
+            if self.watched.is_expected { &counters.cut_short } else { &counters.skipped }.inc();
             self.watched.due_ms = None;
             self.effects.extend([Effect::GiveUp(view), Effect::Tell(News::Overdue(None))]);
         }
