@@ -153,3 +153,25 @@ fn it_learns_the_newest_genuine_finalization_from_the_answers() {
     assert_eq!(Vec::from_iter(opening.certificates.into_iter().map(|it| it.1)), [new]);
     assert_eq!((opening.skips_from, opening.endorses_from), (7, 9));
 }
+
+#[test]
+fn the_votes_that_end_a_view_also_go_to_the_next_leader() {
+    run(bystander, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        for kind in [Kind::Notarize, Kind::Nullify] {
+            let sends = router.vote(&schedule, about(VIEW, kind), SIGNED, 0);
+            assert!(matches!(&sends[0].0, To::Some(to) if to.contains(&schedule.leader(VIEW + 1))));
+        }
+    });
+}
+
+#[test]
+fn a_coming_leader_tells_everybody_of_the_notarization_of_a_skipped_view() {
+    run(leader, async |shared, _| {
+        let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+        let secret = Bytes::from_static(b"notarization");
+        router.certificate(&schedule, about(VIEW - 2, Kind::Notarize), secret.clone(), NO_ECHO);
+        let sends = router.certificate(&schedule, about(VIEW - 2, Kind::Nullify), SIGNED, NO_ECHO);
+        assert!(matches!(&sends[1], (To::Others, EngineMessage::Certificate(it)) if *it == secret));
+    });
+}

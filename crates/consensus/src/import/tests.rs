@@ -4,6 +4,7 @@ use super::{
     block::Block,
     catch_up::{CatchUp, PIECE_BYTES},
     context::{Context, Done},
+    entries::Entries,
     pieces::prove,
     propagation::{Pushes, push, relay},
     pull::{Need, Pulls},
@@ -18,7 +19,9 @@ use crate::{
 };
 use futures::StreamExt;
 use lattice_net::To;
-use lattice_protocol::{FinalityCertificate, Finalization, Thresholds, ValidatorIndex};
+use lattice_protocol::{
+    Digest, Entry, FinalityCertificate, Finalization, Nonce, Signed, Thresholds, ValidatorIndex,
+};
 use lattice_relay::{Pool, State};
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
@@ -201,4 +204,42 @@ fn a_liar_has_one_rebuild_under_way_and_puts_off_nobody_elses() {
         let is_whole = |done| matches!(done, Done::Rebuilt(Some(_), ..));
         assert_eq!(ctx.jobs.map(is_whole).collect::<Vec<_>>().await, [false, true]);
     });
+}
+
+/// Bug 600.
+#[test]
+fn a_silent_peer_is_not_asked_again_before_all_others() {
+    run(bystander, async |shared, peers| {
+        let (mut ctx, tree, mut catch_up) = behind(shared, 100).await;
+        for _ in 0..2 {
+            let mut silent = lattice_protocol::Signers::default();
+            for _ in 0..99 {
+                ctx.now_ms += 3_600_000;
+                catch_up.advance(&mut ctx, &tree);
+                assert!(silent.insert(asked(peers).unwrap().0));
+            }
+        }
+    });
+}
+
+#[test]
+fn only_a_coming_leader_of_a_hurried_view_rehearses() {
+    run(
+        |rotation| rotation.leader(VIEW + 3),
+        async |shared, _| {
+            let net = lattice_relay::testing::Net::at_genesis(100, 0, Default::default());
+            let nonce = Nonce { validator: 0, number: 1, nonce: Digest::ZERO };
+            let entry = Entry::Nonce(Signed::new(&net.validator_set, &net.identity(0), nonce));
+            let ((mut ctx, tree, _), mut entries) =
+                (behind(shared.clone(), 0).await, Entries::new(&shared));
+            entries.add_to_pool(&ctx, &tree.tip.state, 0, entry);
+            let mut rehearses_in = |view| {
+                shared.schedule.lock().enter(view);
+                entries.rehearse(&mut ctx, &tree.tip.state, 0)
+            };
+            assert!(!rehearses_in(VIEW + 1));
+            shared.schedule.lock().hurry.note_late(VIEW);
+            assert_eq!([1, 2, 3].map(|ahead| rehearses_in(VIEW + ahead)), [true, true, false]);
+        },
+    );
 }
