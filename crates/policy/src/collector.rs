@@ -71,6 +71,8 @@ pub struct Collector {
     is_short: bool,
     /// What one fetch and run of the block should take, with no queue.
     check_ms: u64,
+    /// The part of that which is the run.
+    run_ms: u64,
     /// This validator has been overloaded meanwhile, so the checkers probably are too.
     is_patient: bool,
 }
@@ -91,6 +93,7 @@ impl Collector {
             answer_rate: 1.0,
             is_short: false,
             check_ms: 0,
+            run_ms: 0,
             is_patient: false,
         }
     }
@@ -98,6 +101,10 @@ impl Collector {
     /// For a block whose [check](crate::assignment::check_ms) takes this long.
     pub fn with_check_ms(self, check_ms: u64) -> Self {
         Self { check_ms, ..self }
+    }
+
+    pub fn with_run_ms(self, run_ms: u64) -> Self {
+        Self { run_ms, ..self }
     }
 
     /// Forgers look like prompt approvers until a sum is checked, and their replacements may too.
@@ -287,11 +294,16 @@ impl Collector {
     /// Calls the lowest tickets until a certificate is expected, with some to spare.
     fn call_enough(&mut self, config: &Config, needs: &Needs) -> Vec<ValidatorIndex> {
         let (mut approved, mut awaited, mut uncalled) = (0, 0, 0);
+        // A machine of half the speed would add more to a long run than the wait for no-shows.
+        let is_long =
+            self.run_ms >= config.no_show_least_ms && self.answer_rate == 1.0 && !self.is_patient;
+        let slow_percent = if is_long { config.slow_checkers_percent } else { 0 };
         let suffice = self.counted().any(|(tranche, standing)| {
             approved += usize::from(standing == Standing::Approved);
             awaited += usize::from(matches!(standing, Standing::Assigned | Standing::Called));
             uncalled += usize::from(standing == Standing::Assigned);
             let expected = at_least(awaited, self.answer_rate, config.answer_margin);
+            let expected = expected - (awaited * slow_percent / 100) as f64;
             approved as f64 + expected >= (needs.at(tranche) + config.spare_checkers) as f64
         });
         self.is_short = !suffice;

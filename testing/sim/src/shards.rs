@@ -9,11 +9,12 @@
 use crate::{Net, Setup, cpu, net::GRAIN, world};
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic::Context};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use std::{
     cell::RefCell,
     future::{pending, poll_fn},
     pin::pin,
-    sync::{Arc, Barrier, mpsc},
+    sync::{Arc, Barrier, Weak, mpsc},
     task::{self, Wake, Waker},
     thread,
     time::{Duration, SystemTime},
@@ -24,6 +25,8 @@ const SHARDS: usize = 16;
 /// What reaches a validator is seen in the next round, which adds half a round to each hop.
 const ROUNDS_PER_ROUND_TRIP: u32 = 50;
 
+/// Each epoch has one.
+type Nets = Arc<Mutex<Vec<Weak<Net>>>>;
 type Deed = Box<dyn FnOnce() + Send>;
 
 thread_local! {
@@ -68,10 +71,11 @@ pub struct Shards {
     /// None if the run has only one thread.
     pub contexts: Vec<Context>,
     pub ending: Option<Ending>,
+    nets: Nets,
 }
 
 impl Shards {
-    pub fn start(main: &Context, setup: &Setup, net: Arc<Net>) -> Self {
+    pub fn start(main: &Context, setup: &Setup) -> Self {
         let Some((hardware, round)) = setup.hardware.zip(round(setup)) else {
             return Self::default();
         };
@@ -80,16 +84,23 @@ impl Shards {
         let seeds = (1..=SHARDS as u64).map(|index| setup.seed ^ (index << 32));
         let start = |seed| Shard::start(seed, hardware.bundle_scale, ending.clone());
         let (shards, contexts) = seeds.map(start).unzip();
-        main.child("shards").spawn(move |clock| play_rounds(clock, shards, net, round));
-        Self { contexts, ending: Some(ending) }
+        let nets = Nets::default();
+        let theirs = nets.clone();
+        main.child("shards").spawn(move |clock| play_rounds(clock, shards, theirs, round));
+        Self { contexts, ending: Some(ending), nets }
+    }
+
+    /// Has the links of `net` worked out in each round.
+    pub fn work_beside(&self, net: &Arc<Net>) {
+        self.nets.lock().push(Arc::downgrade(net));
     }
 }
 
-async fn play_rounds(clock: Context, shards: Vec<Shard>, net: Arc<Net>, round: Duration) {
+async fn play_rounds(clock: Context, shards: Vec<Shard>, nets: Nets, round: Duration) {
     loop {
         let end = clock.current() + round;
         shards.iter().for_each(|shard| shard.rounds.send(end).expect("a shard waits"));
-        net.work_ahead(round);
+        nets.lock().iter().filter_map(Weak::upgrade).for_each(|net| net.work_ahead(round));
         // All must have stopped before the first deed.
         let deeds = Vec::from_iter(shards.iter().map(|it| it.deeds.recv().expect("a shard runs")));
         for deed in deeds.into_iter().flatten() {

@@ -307,3 +307,28 @@ fn an_overloaded_collector_waits_longer_for_no_shows() {
     };
     assert_eq!(waits(1000, overloaded)[1], 2000);
 }
+
+#[test]
+fn more_are_called_than_are_missing_when_many_did_not_answer() {
+    let (mut collector, config, needs) = half_approved_at(300);
+    let (calls, _) = collector.poll(&config, &needs, collector.due_ms());
+    let missing = needs.at(even_tranche(*calls.last().unwrap())) - 32;
+    assert!(calls.len() >= missing * 5 / 4, "{} for {missing}", calls.len());
+}
+
+#[test]
+fn a_long_run_does_not_wait_for_the_slowest_tenth_unless_the_collector_is_overloaded() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(600));
+    let needs = Needs::new(200, SOUNDNESS_BITS);
+    let is_certified = |(run_ms, is_overloaded)| {
+        let levels = Levels::new(&config, thresholds, &needs, 600);
+        let mut collector = Collector::new(thresholds, levels, 600, 0).with_run_ms(run_ms);
+        collector.is_patient = is_overloaded;
+        (0..132).for_each(|v| collector.on_assignment(v, even_tranche(v)));
+        collector.poll(&config, &needs, 0);
+        let last = *collector.poll(&config, &needs, config.gather_least_ms).0.last().unwrap();
+        (0..=last).filter(|v| v % 10 != 0).for_each(|v| collector.on_approval(v, even_tranche(v)));
+        collector.certificate(&needs).is_some()
+    };
+    assert_eq!([(1000, false), (100, false), (1000, true)].map(is_certified), [true, false, false]);
+}

@@ -3,7 +3,7 @@
 //! An approval is not checked as it comes. Once they seem to make a certificate, a worker checks
 //! their sum, and only if that fails does it look for the forgers.
 
-use super::assignments::{check_ms, levels};
+use super::assignments::{check_ms, levels, run_ms};
 use crate::{context::Context, jobs::Job};
 use lattice_policy::collector::{Collector, Reason};
 use lattice_protocol::{
@@ -73,7 +73,9 @@ impl Collection {
         let live = ctx.thresholds().indices().filter(is_live).count();
         let collector = Collector::new(ctx.thresholds(), levels(ctx, pending), live, drawn_ms);
         Self {
-            collector: collector.with_check_ms(check_ms(ctx, pending)),
+            collector: collector
+                .with_check_ms(check_ms(ctx, pending))
+                .with_run_ms(run_ms(pending).into()),
             tickets: BTreeMap::new(),
             approvals: LooseApprovals::new(pending.serial, pending.id),
             approvers: Signers::default(),

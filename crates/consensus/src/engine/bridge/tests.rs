@@ -46,3 +46,15 @@ fn votes_leave_in_order_once_they_and_their_blocks_are_synced() {
         assert_eq!(leaving(&mut bridge), [VIEW + 1, VIEW + 2]);
     });
 }
+
+#[test]
+fn the_engine_is_given_a_sign_of_life_of_the_next_two_leaders() {
+    run(bystander, async |shared, _| {
+        let mut bridge = bridge(shared.clone());
+        bridge.note(0, Note::Entered);
+        for leader in [1, 2].map(|ahead| shared.schedule.lock().leader(VIEW + ahead)) {
+            let is_its = |it: &Effect| matches!(it, Effect::PassIn(Channel::Votes, from, _) if *from == leader);
+            assert!(bridge.effects.iter().any(is_its));
+        }
+    });
+}
