@@ -7,6 +7,9 @@ use std::{collections::VecDeque, ops::Range};
 
 /// With a hostile third, most of so many blocks are honest leaders' 97 times in 100.
 const ARRIVALS: usize = 31;
+/// When blocks suddenly take longer, so many of the last so many show it sooner. Liars have as many
+/// of those turns once in 50 times.
+const SLOW_OF_RECENT: (usize, usize) = (6, 8);
 /// The next view may have begun by the time that this one is judged.
 const NOTICE_VIEWS: u64 = 2;
 /// Each liar can make an honest leader check one forged entry, at the last moment.
@@ -43,16 +46,23 @@ impl Hurry {
         self.arrivals_ms.clear();
     }
 
+    /// A view that was cut short counts as a whole deadline, or only quick liars would be measured.
     pub fn note_arrival(&mut self, took_ms: u64) {
         self.arrivals_ms.push_front(took_ms);
         self.arrivals_ms.truncate(ARRIVALS);
     }
 
+    /// The time that `count` of the `last` blocks took at least.
+    fn slowest_ms(&self, (count, last): (usize, usize)) -> Option<u64> {
+        let mut arrivals_ms = Vec::from_iter(self.arrivals_ms.iter().copied().take(last));
+        arrivals_ms.sort_unstable();
+        arrivals_ms.into_iter().nth_back(count - 1)
+    }
+
     /// No block comes before `block_time_ms`, however quick the last ones were.
     pub fn patience_ms(&self, block_time_ms: u64, deadline_ms: u64) -> u64 {
-        let mut arrivals_ms = Vec::from_iter(&self.arrivals_ms);
-        arrivals_ms.sort_unstable();
-        let usual_ms = arrivals_ms.get(arrivals_ms.len() / 2).map_or(deadline_ms, |ms| **ms);
+        let median_ms = self.slowest_ms((self.arrivals_ms.len() / 2 + 1, ARRIVALS));
+        let usual_ms = median_ms.max(self.slowest_ms(SLOW_OF_RECENT)).unwrap_or(deadline_ms);
         let spare_ms = deadline_ms / 8 + self.faulty * FORGERY_MS;
         deadline_ms.min(usual_ms.max(block_time_ms) * 3 / 2 + spare_ms)
     }
@@ -75,6 +85,20 @@ mod tests {
         assert_eq!(covered(&hurry), Vec::from_iter(12..54));
         hurry.note_slow_network(30);
         assert_eq!(covered(&hurry), Vec::from_iter(12..32));
+    }
+
+    /// Bug 741.
+    #[test]
+    fn quick_liars_do_not_hide_that_honest_blocks_have_become_slower() {
+        let mut hurry = Hurry::new(&Config::default(), 199);
+        (0..40).for_each(|_| hurry.note_arrival(200));
+        let is_cut_short = |view: &u64| {
+            let needed_ms = if view.is_multiple_of(3) { 50 } else { 1400 };
+            let fits = needed_ms < hurry.patience_ms(100, 1700);
+            hurry.note_arrival(if fits { needed_ms } else { 1700 });
+            !fits
+        };
+        assert_eq!((0..200).filter(is_cut_short).count(), 6);
     }
 
     #[test]

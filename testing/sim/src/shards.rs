@@ -71,7 +71,7 @@ pub struct Shards {
     /// None if the run has only one thread.
     pub contexts: Vec<Context>,
     pub ending: Option<Ending>,
-    nets: Nets,
+    pub nets: Nets,
 }
 
 impl Shards {

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 /// One block may have come late, or from a leader whose own clock is behind.
-const BLOCKS: usize = 4;
+/// The clocks gain one finalization's time in so many blocks, and hurried ones come quickly.
+const BLOCKS: usize = 5;
 
 #[derive(Default)]
 pub struct RelayClock {

@@ -209,3 +209,42 @@ fn liars_who_complain_with_a_distant_validator_cost_no_honest_leader_its_view() 
         });
     }
 }
+
+/// Bug 741. Honest blocks suddenly take a second to come, which fits the deadline. Liars' stay quick.
+#[test]
+fn quick_liars_do_not_keep_the_patience_below_what_honest_blocks_need() {
+    far_apart(1, async |net| {
+        net.advance(40, 120_000).await;
+        let first = begin_a_hurry(net).await;
+        let (endings, delayed) = <(Endings, Delayed)>::default();
+        let (seen, held, clock) = (endings.clone(), delayed.clone(), net.context.child("slow"));
+        net.meddle(move |from, to, lane, message| {
+            let now_ms = lattice_net::now_ms(&clock);
+            if lane != Lane::Engine && from >= LIARS {
+                held.lock().push((now_ms, from, to, lane, message));
+                return None;
+            }
+            if let Some(EngineMessage::Certificate(certificate)) =
+                EngineMessage::decode(&message).filter(|_| lane == Lane::Engine)
+            {
+                let About { view, kind, .. } = About::read(&certificate)?;
+                seen.lock().entry(view).or_insert((kind, now_ms));
+            }
+            Some(message)
+        });
+        let end = first + 3 * u64::from(SIZE);
+        while !endings.lock().contains_key(&end) {
+            let now_ms = net.now_ms();
+            for it in delayed.lock().extract_if(.., |it| it.0 + 1000 <= now_ms) {
+                net.inject(it.1, it.2, it.3, it.4);
+            }
+            net.sleep(5).await;
+        }
+        let endings = endings.lock();
+        let honest = (first..end).filter(|view| net.rotation.leader(*view) >= LIARS);
+        let lost = honest.clone().filter(|view| endings[view].0 == Kind::Nullify).count();
+        let won = honest.clone().find(|view| endings[view].0 != Kind::Nullify).unwrap_or(end);
+        let ms = endings[&won].1 - endings[&first].1;
+        assert!(lost <= 6, "{lost} honest views were skipped, and none succeeded for {ms} ms");
+    });
+}
