@@ -7,9 +7,9 @@ use std::{collections::VecDeque, ops::Range};
 
 /// With a hostile third, most of so many blocks are honest leaders' 97 times in 100.
 const ARRIVALS: usize = 31;
-/// When blocks suddenly take longer, so many of the last so many show it sooner. Liars have as many
-/// of those turns once in 50 times.
-const SLOW_OF_RECENT: (usize, usize) = (6, 8);
+/// Once so many of the last so many views were cut short, older blocks are forgotten. Liars have as
+/// many of those turns once in 50 times.
+const CUT_OF_RECENT: (usize, usize) = (6, 8);
 /// The next view may have begun by the time that this one is judged.
 const NOTICE_VIEWS: u64 = 2;
 /// Each liar can make an honest leader check one forged entry, at the last moment.
@@ -46,23 +46,28 @@ impl Hurry {
         self.arrivals_ms.clear();
     }
 
-    /// A view that was cut short counts as a whole deadline, or only quick liars would be measured.
     pub fn note_arrival(&mut self, took_ms: u64) {
+        // The first stands for all before it, or two stalling leaders would be a majority.
+        let kept = if self.arrivals_ms.is_empty() { ARRIVALS } else { self.arrivals_ms.len() + 1 };
         self.arrivals_ms.push_front(took_ms);
-        self.arrivals_ms.truncate(ARRIVALS);
+        self.arrivals_ms.resize(kept.min(ARRIVALS), took_ms);
     }
 
-    /// The time that `count` of the `last` blocks took at least.
-    fn slowest_ms(&self, (count, last): (usize, usize)) -> Option<u64> {
-        let mut arrivals_ms = Vec::from_iter(self.arrivals_ms.iter().copied().take(last));
-        arrivals_ms.sort_unstable();
-        arrivals_ms.into_iter().nth_back(count - 1)
+    /// Its block may only have been slow. If that did not count, only quick liars would be measured.
+    pub fn note_cut_short(&mut self) {
+        self.note_arrival(u64::MAX);
+        let (most, recent) = CUT_OF_RECENT;
+        if self.arrivals_ms.iter().take(recent).filter(|&&ms| ms == u64::MAX).count() >= most {
+            self.arrivals_ms.truncate(recent);
+        }
     }
 
     /// No block comes before `block_time_ms`, however quick the last ones were.
     pub fn patience_ms(&self, block_time_ms: u64, deadline_ms: u64) -> u64 {
-        let median_ms = self.slowest_ms((self.arrivals_ms.len() / 2 + 1, ARRIVALS));
-        let usual_ms = median_ms.max(self.slowest_ms(SLOW_OF_RECENT)).unwrap_or(deadline_ms);
+        let mut arrivals_ms =
+            Vec::from_iter(self.arrivals_ms.iter().map(|&ms| ms.min(deadline_ms)));
+        arrivals_ms.sort_unstable();
+        let usual_ms = *arrivals_ms.get(arrivals_ms.len() / 2).unwrap_or(&deadline_ms);
         let spare_ms = deadline_ms / 8 + self.faulty * FORGERY_MS;
         deadline_ms.min(usual_ms.max(block_time_ms) * 3 / 2 + spare_ms)
     }
@@ -95,7 +100,11 @@ mod tests {
         let is_cut_short = |view: &u64| {
             let needed_ms = if view.is_multiple_of(3) { 50 } else { 1400 };
             let fits = needed_ms < hurry.patience_ms(100, 1700);
-            hurry.note_arrival(if fits { needed_ms } else { 1700 });
+            if fits {
+                hurry.note_arrival(needed_ms)
+            } else {
+                hurry.note_cut_short()
+            }
             !fits
         };
         assert_eq!((0..200).filter(is_cut_short).count(), 6);

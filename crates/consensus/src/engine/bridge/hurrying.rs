@@ -94,8 +94,9 @@ impl<R: CryptoRng> Bridge<R> {
         }
         if (is_hurried || self.is_proven(view)) && !is_notarized && lasted_ms >= patience_ms {
             self.cut_short = view;
-            let deadline_ms = schedule.deadline.ms();
-            schedule.hurry.note_arrival(deadline_ms);
+            if patience_ms < schedule.deadline.ms() {
+                schedule.hurry.note_cut_short();
+            }
         }
         let is_late = self.cut_short == view || lasted_ms >= timing.late_ms();
         if is_late && schedule.deadline.ms() == timing.leader_ms() {
