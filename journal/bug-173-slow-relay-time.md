@@ -15,4 +15,6 @@ The tester's case then ran at 0.7 to 0.8, and no block waited more than a few se
 
 **What it cost.** On slow links the clocks take about three times as long to catch up, which is some four hours for one hour. No format has changed.
 
+It now goes by five blocks. In a hurry, blocks come sooner, and four gave a speed of 0.665 in that test.
+
 **Its limit.** If successful views come more than two heartbeats apart for minutes, relay time is still under half speed. A longer step would make voters who have just started miss the view's deadline.
