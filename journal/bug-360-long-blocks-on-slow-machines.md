@@ -21,5 +21,17 @@ No rule for credits moved the last column, so we take those chains to be held by
 
 With [the clock of relay blocks](bug-361-a-slow-relay-chain.md) they got 20% against 29 to 40% at eight times, and 35 to 40% against 58 to 95% at four. That is 49% of the mean.
 
+A second attempt also failed. At least twelve of the sixteen check each block, where six suffice, so [a patch](../experiments/overload/surplus-checks.patch) puts the others' checks off by up to 8 s, in proportion to the block's cost.
+
+| variant, one run each | eight times | four times |
+|---|---|---|
+| before | 53 s, 20%, 30 to 40% | 30 s, 35 to 40%, 58 to 95% |
+| the patch | 55 s, 15 to 20%, 31 to 65% | 29 s, 40 to 45%, 80 to 95% |
+| with three times its weight | 55 s, 20%, 36 to 65% | 27 s, 50%, 95 to 100% |
+| the patch, and a backer with a full queue takes a second block of each chain | 55 s, 15 to 20%, 33 to 60% | 29 s, 45 to 50%, 83 to 95% |
+| both | **75 s**, 15 to 20%, 37 to 60% | 31 s, 45 to 55%, 90 to 95% |
+
+More blocks end, but mostly short ones, so it was left out. In the third row no credit was cut at four times. So the backers' queues alone hold the long chains there, and the pace cannot see those.
+
 **The tests** are the two `on_slower_machines` in `sim/overload`. Both hold the 60 s from acceptance, and the 15 s. As first written, both also asked for half of the mean share, and passed or failed by a block.
 So one now asks for a third, and the other, which is expected to fail, for two thirds.

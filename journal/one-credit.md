@@ -44,8 +44,12 @@ We chose between variants with a small queue model first, which is not kept. In 
 - Rests that fade smoothly above one block were worse than rests that end there: 124 s against 47.
 - The highest recent rate of approvals was kinder to a short stall, but let a sudden slowdown wait 40 to 47 s against 25.
 
+## Why rests stay
+
+They were meant to go with the admission windows. But no credit can be cut below one block without them. With `--set longest_rest_ms=0`, accepted blocks in `short-of-cpu` waited 23.3 s on average for 17.7, and 55.6 s at the longest for 44.8.
+Only 442 became final, for 487. Each is one run.
+
 ## What is left
 
 - A first burst is still accepted whole ([bug 45](bug-45-too-little-cpu.md)), and chains whose backers lie keep their whole credit ([bug 50](bug-50-documents.md)).
-- A run gets 25 ms to start before it counts as over its time, and a reservation counts 6. At 150 hostile blocks a second, that is three workers that nobody reserved. This is argued, not played.
 - No real machines have played this rule.

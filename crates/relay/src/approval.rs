@@ -22,6 +22,11 @@ impl State {
         self.pending.undrawn().get(&height).into_iter().flatten().copied()
     }
 
+    /// Relay time without the chain's stalls.
+    pub fn steady_ms(&self) -> u64 {
+        self.now.steady_ms
+    }
+
     /// How long ago this block's beacon reached the relay chain, without the chain's stalls. It is
     /// the same for every validator, and survives restarts.
     pub fn age_ms(&self, block: &Pending) -> u64 {

@@ -69,6 +69,10 @@ pub struct Pace {
     delay_ms: u64,
     /// The rule itself can leave this validator idle for a while, so it outlasts the overload.
     on_until: u64,
+    /// The backlog of an outage is within the credits, and ends soonest if it is all let in.
+    waived_until: u64,
+    /// When to choose the chains that are spared again.
+    choose_at: u64,
 }
 
 /// Liars can dispute any block, so a disputed one says nothing about the machines' speed.
@@ -92,6 +96,10 @@ impl Pace {
 
     pub fn on_tick(&mut self, ctx: &Context) {
         if let Some(passed) = self.clock.advance(ctx) {
+            if passed.is_outage && (self.delay_ms <= ctx.policy.prompt_ms || self.approvals == 0.0)
+            {
+                self.waived_until = ctx.now + ctx.validator_set.params().span_ms();
+            }
             self.measure(ctx, passed.weighted_ms);
             // What the chains bring shows only some relay blocks later, however long those take.
             let highest_ms = self.delay_ms.min(ctx.policy.prompt_ms + RECOVERY_MS);
@@ -100,6 +108,15 @@ impl Pace {
         }
         if ctx.is_overloaded() && self.delay_ms > ctx.policy.prompt_ms {
             self.on_until = ctx.now + ctx.validator_set.params().span_ms();
+        }
+    }
+
+    /// It visits every chain, so it is done seldom, and only under overload.
+    pub fn choose_spared(&mut self, ctx: &mut Context) {
+        if ctx.is_overloaded() && ctx.now >= self.choose_at {
+            self.choose_at = ctx.now + ctx.validator_set.params().span_ms();
+            let (thresholds, state) = (ctx.thresholds(), ctx.state.clone());
+            ctx.scheduler.choose_spared(thresholds, &state);
         }
     }
 
@@ -123,7 +140,8 @@ impl Pace {
         self.approvals *= span_ms as f64 / (span_ms + passed_ms) as f64;
         for block in state.pending_from(serial) {
             let header = &block.header.body;
-            let Some(chain) = state.chain(&header.chain) else { continue };
+            let chain = state.chain(&header.chain).filter(|it| !ctx.scheduler.is_spared(&it.name));
+            let Some(chain) = chain else { continue };
             let turn = self.turns.entry(header.chain.clone()).or_insert_with(|| Turn::new(chain));
             (turn.weight_ms, turn.cpu_ms) = (chain.weight_ms(header), block.cpu_ms);
             turn.rest = rest_after(&header.chain, header.number);
@@ -172,7 +190,7 @@ impl Pace {
 
     /// The first of the chain's blocks that is beyond its credit here, if that is cut.
     pub fn closed(&self, ctx: &Context, chain: &Chain) -> Option<Closed> {
-        if !self.is_on(ctx) {
+        if !self.is_on(ctx) || ctx.now < self.waived_until || ctx.scheduler.is_spared(&chain.name) {
             return None;
         }
         let unused = Turn::new(chain);

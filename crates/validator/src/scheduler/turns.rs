@@ -1,6 +1,7 @@
 //! Whose slice is next.
 
 use super::{Lane, Owner, Scheduler, Share, Slot};
+use lattice_protocol::CREDIT_MS;
 
 const SLICE_MS: f64 = 25.0;
 /// A check counts as due later by this many times its time, up to a most. So a short block does not
@@ -9,6 +10,8 @@ const LENGTH_WEIGHT: u64 = 4;
 const MOST_LENGTH_MS: u64 = 8000;
 /// Hand-ins go before the checks that have been due for less than this.
 const LEAD_MS: u64 = 2000;
+/// On a slow machine each other hand-in can take seconds, so one of two slices goes before them.
+const TINY_MS: u64 = 50;
 
 /// How much later a check is due for taking this long.
 pub fn put_off_ms(time_ms: u64) -> u64 {
@@ -66,7 +69,9 @@ impl Scheduler {
             Turn::Trial => first(Lane::Trial),
             Turn::Overtime => first(Lane::Overtime),
             Turn::Backing => self.first(Lane::OnTime, |slot| {
-                is_hand_in(slot, false).then(|| self.order(slot, slot.task.due_ms))
+                let lead_ms = if slot.task.terms.time.ms <= TINY_MS { CREDIT_MS } else { 0 };
+                let due_ms = slot.task.due_ms.saturating_sub(lead_ms);
+                is_hand_in(slot, false).then(|| self.order(slot, due_ms))
             }),
             Turn::Surplus if is_hand_in(&self.slots[&on_time?], true) => first(Lane::Overtime),
             Turn::Surplus => None,
@@ -103,6 +108,7 @@ impl Scheduler {
         let terms = slot.task.terms;
         let length_ms = put_off_ms(terms.time.ms);
         let overrun = slot.counted_ms.saturating_sub(1) / terms.time.limit_ms();
-        (overrun, due_ms + length_ms + self.delay_ms(slot))
+        let due_ms = due_ms + length_ms + self.delay_ms(slot);
+        (overrun, due_ms.saturating_sub(self.lead_ms(slot)))
     }
 }

@@ -181,3 +181,19 @@ fn relay_blocks_that_are_all_far_apart_are_a_delay_and_one_outage_is_not() {
     };
     assert!(after(1) < 3000 && after(10) > 15_000, "{} {}", after(1), after(10));
 }
+
+#[test]
+fn after_an_outage_nothing_is_cut_for_a_span_unless_approvals_were_late_before_it() {
+    let is_cut = |took_s, waited_s| {
+        let mut bench = Bench::after_a_round(true, took_s);
+        bench.wait_s(if took_s == 1 { 20 } else { 0 });
+        let Net { state, validator_set, .. } = &mut bench.h.net;
+        *state = state.apply(validator_set, state.time_ms() + 30_000, &[]).unwrap().state;
+        bench.h.pass(30_000);
+        bench.tick();
+        bench.include(0..CHAINS);
+        bench.wait_s(waited_s);
+        bench.room(0).is_some()
+    };
+    assert_eq!([is_cut(1, 9), is_cut(1, 10), is_cut(40, 9)], [false, true, true]);
+}
