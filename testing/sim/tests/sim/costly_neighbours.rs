@@ -181,6 +181,8 @@ fn wait_beside_quick_evictors(evictors: usize) -> u64 {
         for chain in 0..quick.end {
             allow(world, chain, caps()).await;
         }
+        // The accuser is about to be disabled, and the relay chain then takes no block that it backed.
+        let spoiled = std::cell::RefCell::new(Vec::new());
         let attack = |world: &World, tick: u64| {
             if tick.is_multiple_of(15) {
                 smuggle(world, long, None, VERY_LONG_MS);
@@ -188,6 +190,9 @@ fn wait_beside_quick_evictors(evictors: usize) -> u64 {
             for (place, chain) in (0..).zip(quick.clone()) {
                 if (tick + place * 30 / evictors as u64).is_multiple_of(30) {
                     smuggle(world, chain, None, 200);
+                    let accuses = |liar| !state(world, 0).may_accuse(liar);
+                    let is_spoiled = lying_backers(world, chain).into_iter().any(accuses);
+                    spoiled.borrow_mut().extend(is_spoiled.then_some(chain));
                 }
             }
         };
@@ -206,7 +211,10 @@ fn wait_beside_quick_evictors(evictors: usize) -> u64 {
         let number = |chain: usize| {
             state(world, 0).chain(&world.producers[chain].chain.name).unwrap().included.number
         };
-        included = quick.clone().map(number).collect();
+        included = quick
+            .clone()
+            .map(|it| number(it) + u64::from(spoiled.borrow().contains(&it)))
+            .collect();
     })
     .unwrap();
     println!("the evictors had {included:?} blocks included");
