@@ -19,9 +19,9 @@ impl Client {
     /// of ours, so any one validator will do. That takes a relay block.
     pub async fn current_chain(&self, name: &ChainName) -> Result<ProvenChain, Error> {
         let nonce = Digest(rand::random());
-        let path = &format!("/v1/chains/{name}/proof?nonce={nonce}&");
+        let path = &format!("/v1/chains/{name}/proof?nonce={nonce}");
         let ask = |at| async move {
-            let proof: ChainProof = self.poll(Size::Proof, at, path, Duration::ZERO).await?;
+            let proof: ChainProof = self.get_current(Size::Proof, at, path).await?;
             if !proof.holds(nonce) {
                 return Err(Error::lie("the proof may be old"));
             }

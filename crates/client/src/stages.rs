@@ -45,28 +45,36 @@ impl Client {
             })
         };
         if self.takes_hints()
-            && let Some(status) = self.proven_status(at, id, "", Duration::ZERO, is_recent).await?
+            && let Some(status) = self
+                .status_by(id, self.newest_stage(at, id, Duration::ZERO).await?, is_recent)
+                .await?
         {
             return Ok(status);
         }
         let nonce = Digest(rand::random());
-        let (query, is_current) =
-            (format!("nonce={nonce}&"), |open: &OpenPlace| open.chain.holds(nonce));
-        let status = self.proven_status(at, id, &query, Duration::ZERO, is_current).await?;
+        let proof = self
+            .get_current(Size::Proof, at, &format!("/v1/blocks/{id}/stage?nonce={nonce}"))
+            .await?;
+        let status = self.status_by(id, proof, |open| open.chain.holds(nonce)).await?;
         status.ok_or_else(|| Error::lie("the proof may be old"))
     }
 
-    /// `None` if the proof can go stale, and is not fresh enough.
-    async fn proven_status(
+    async fn newest_stage(
         &self,
         at: ValidatorIndex,
         id: BlockId,
-        query: &str,
         wait: Duration,
+    ) -> Result<StageProof, Error> {
+        self.poll(Size::Proof, at, &format!("/v1/blocks/{id}/stage?"), wait).await
+    }
+
+    /// `None` if the proof can go stale, and is not fresh enough.
+    async fn status_by(
+        &self,
+        id: BlockId,
+        proof: StageProof,
         is_fresh: impl Fn(&OpenPlace) -> bool,
     ) -> Result<Option<BlockStatus>, Error> {
-        let path = format!("/v1/blocks/{id}/stage?{query}");
-        let proof: StageProof = self.poll(Size::Proof, at, &path, wait).await?;
         if proof.header.id() != id {
             return Err(Error::lie("that is not the block's stage"));
         }
@@ -98,7 +106,7 @@ impl Client {
     /// Waits, through any outage, for the proof that a block has been included.
     pub async fn wait_included(&self, id: BlockId) {
         let ask = |at, wait| async move {
-            match self.proven_status(at, id, "", wait, |_| true).await? {
+            match self.status_by(id, self.newest_stage(at, id, wait).await?, |_| true).await? {
                 Some(status) if status.stage >= Stage::Included => Ok(()),
                 _ => Err(Code::NotFinal.because("not included yet").into()),
             }

@@ -8,7 +8,7 @@ use lattice_protocol::{
     Arrival, Awaited, Change, Leaf, Params, RECEIPT_HEIGHT, Signal, ValidatorSet,
 };
 use lattice_relay::State;
-use lattice_validator::{Handle, proof_life_ms};
+use lattice_validator::Handle;
 use std::time::Duration;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -97,9 +97,9 @@ fn batches(state: &State, all: &Arrival) -> Vec<Arrival> {
 pub(crate) fn has_retired(validator_set: &ValidatorSet, state: &State) -> bool {
     let params = validator_set.params();
     match validator_set.opening().and_then(|opening| opening.awaited.as_ref()) {
-        None => state.clock_ms() > proof_life_ms(params),
+        None => state.clock_ms() > params.proof_life_ms(),
         Some(&Awaited { retention_ms, .. }) => {
-            state.settled_age_ms() > Some(proof_life_ms(&Params { retention_ms, ..params.clone() }))
+            state.settled_age_ms() > Some(Params { retention_ms, ..params.clone() }.proof_life_ms())
         }
     }
 }
@@ -110,10 +110,10 @@ pub(crate) fn has_retired(validator_set: &ValidatorSet, state: &State) -> bool {
 fn the_old_epoch_is_asked_for_a_proofs_life_whatever_the_clocks_say() {
     let mut net = lattice_relay::testing::Net::new(4, 0);
     let params = net.validator_set.params().clone();
-    net.idle(2 * proof_life_ms(&params));
+    net.idle(2 * params.proof_life_ms());
     assert!(!has_retired(&net.validator_set, &net.state));
     let time =
-        lattice_protocol::Attestation::Clock { from_ms: 0, to_ms: proof_life_ms(&params) + 1 };
+        lattice_protocol::Attestation::Clock { from_ms: 0, to_ms: params.proof_life_ms() + 1 };
     net.step(&[net.attested(time)]);
     assert!(has_retired(&net.validator_set, &net.state));
 }

@@ -1,7 +1,6 @@
 //! How far a change of validators has come, in words for the explorer and the command line.
 
 use lattice_protocol::{ArrivalsInfo, ChangeInfo, PhaseInfo, ValidatorSet};
-use lattice_validator::proof_life_ms;
 use std::{
     collections::BTreeMap,
     fmt::{self, Write},
@@ -28,7 +27,7 @@ fn about(ms: u64) -> String {
 
 /// Whether a closed epoch has served for as long as it must (R17).
 pub fn may_switch_off(validator_set: &ValidatorSet, info: &ChangeInfo) -> bool {
-    let life_ms = proof_life_ms(validator_set.params());
+    let life_ms = validator_set.params().proof_life_ms();
     matches!(info.phase, PhaseInfo::Closed { receipt_age_ms: Some(ms), .. } if ms >= life_ms)
 }
 
@@ -36,7 +35,7 @@ pub fn describe_change(
     validator_set: &ValidatorSet,
     info: &ChangeInfo,
 ) -> Result<String, fmt::Error> {
-    let life_ms = proof_life_ms(validator_set.params());
+    let life_ms = validator_set.params().proof_life_ms();
     let (ChangeInfo { epoch, endorsements, phase, arrivals, .. }, all) =
         (info, validator_set.thresholds());
     let mut text =

@@ -354,7 +354,16 @@ impl Net {
         }
     }
 
-    fn seal_state(&self, state: Digest, height: u64) -> FinalityCertificate {
+    /// Notes a final block that nobody has checked, so that a test can have millions. Gives the page that it fills.
+    pub fn skip_to_final(&mut self, name: &ChainName, tip: Tip) -> Option<Arc<crate::Page>> {
+        self.state.records.turn_page();
+        let chain = self.state.edit_chain(name);
+        (chain.included, chain.finalized) = (tip, tip);
+        self.state.record(tip.id, true);
+        Some(self.state.records()).filter(|page| page.is_full()).cloned()
+    }
+
+    pub fn seal_state(&self, state: Digest, height: u64) -> FinalityCertificate {
         let zero = Digest::ZERO;
         self.seal(RelayHeader {
             height,

@@ -8,7 +8,7 @@
 use crate::record::{Header, Kind};
 use bytes::Buf;
 
-/// Every number only rises, unless the clock has gone back.
+/// Every number only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extensions {
     /// No confirmed extension gave a later deadline.
@@ -45,11 +45,6 @@ impl Extensions {
     pub fn recall(&mut self, ms: u64) {
         (self.latest_ms, self.lost_until_ms) = (self.latest_ms.max(ms), self.lost_until_ms.max(ms));
         self.is_forgotten = false;
-    }
-
-    /// No record needs a later deadline than `ms`. A later one is by another clock.
-    pub fn limit(&mut self, ms: u64) {
-        (self.latest_ms, self.lost_until_ms) = (self.latest_ms.min(ms), self.lost_until_ms.min(ms));
     }
 
     pub fn merge(self, other: Self) -> Self {

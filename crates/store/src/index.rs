@@ -1,25 +1,27 @@
-//! What a segment store holds and where: 48 bytes a record in log order, and a table that points at
-//! them.
+//! What a segment store holds and where: its entries in log order, and tables that point at them.
 
-mod runs;
+mod entries;
+mod segments;
+mod table;
 mod unread;
 
-pub use runs::{Lineage, Run, Timebase};
+pub use segments::{ENTRY_BITS, Found};
+pub use table::{Half, Keys, pair};
 pub use unread::UnreadTail;
 
 use crate::{
     Cursor, Key,
     extensions::Extensions,
     files::Source,
-    record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Position},
+    record::{FIRST_OFFSET, Header},
     writer::Outage,
 };
-use hashbrown::HashTable;
+use segments::{Segments, Slot};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    hash::{BuildHasher, RandomState},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+use table::Table;
 use unread::UnreadRecord;
 
 /// The open segment is not retired for less waste than this while anything in it is alive.
@@ -28,43 +30,8 @@ const WORTH_MOVING_BYTES: u64 = 64 << 10;
 /// Cursors from here up are places among the puts. Those below are places among the copies.
 const PUTS: u64 = 1 << 63;
 
-struct Entry {
-    key: Key,
-    deadline_ms: u64,
-    offset: u32,
-    /// Of the whole record. Zero once it is replaced, expired or damaged.
-    bytes: u32,
-}
-
-struct Segment {
-    number: u32,
-    source: Arc<dyn Source>,
-    entries: Vec<Entry>,
-    /// The offsets of the entries that pruning copied here, in order.
-    copies: Vec<u32>,
-    /// Each run that wrote to it, and from which offset on.
-    runs: Vec<(u32, Run)>,
-    bytes: u64,
-    live_bytes: u64,
-    /// No live entry has an earlier deadline.
-    earliest_ms: u64,
-}
-
-/// Which entry of which segment.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Slot {
-    segment: u32,
-    entry: u32,
-}
-
-/// All that is needed to read a record without holding the index.
-pub struct Found {
-    pub key: Key,
-    pub at: Position,
-    pub bytes: u32,
-    pub deadline_ms: u64,
-    pub source: Arc<dyn Source>,
-}
+/// A day may expire at once. The index is let go, and segments are retired, after about so many.
+const EXPIRED_AT_ONCE: usize = 4096;
 
 /// How far the examination of a segment with damage has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,11 +44,10 @@ pub enum Suspicion {
 
 #[derive(Default)]
 pub struct Index {
-    /// Oldest first.
-    segments: VecDeque<Segment>,
-    /// Never iterated, so its random seed, which guards against chosen keys, shows nowhere.
-    table: HashTable<Slot>,
-    hasher: RandomState,
+    keys: Keys,
+    segments: Segments,
+    tables: Vec<Table>,
+    len: usize,
     /// The keys whose newest value is damaged, with their deadlines.
     lost: BTreeMap<Key, u64>,
     /// The keys that expired or were lost, with the segment that still holds their last record.
@@ -104,22 +70,16 @@ pub struct Index {
     /// Tells the step of time, and has that of the last pruning. Only one pruning counts in each.
     pub steps: Option<(Box<dyn Fn() -> u64 + Send + Sync>, u64)>,
     pub extensions: Extensions,
-    /// `None` if deadlines mean the same in every run, as heights do.
-    timebase: Option<Timebase>,
-}
-
-fn rank(segments: &VecDeque<Segment>, number: u32) -> usize {
-    let rank = segments.binary_search_by_key(&number, |segment| segment.number);
-    rank.expect("a slot names a segment that exists")
-}
-
-fn entry(segments: &VecDeque<Segment>, slot: Slot) -> &Entry {
-    &segments[rank(segments, slot.segment)].entries[slot.entry as usize]
 }
 
 impl Index {
+    /// With room for so many records.
+    pub fn new(keys: Keys, records: usize) -> Self {
+        Self { keys, tables: keys.tables(records), ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
-        self.table.len()
+        self.len
     }
 
     pub fn bytes(&self) -> u64 {
@@ -156,8 +116,8 @@ impl Index {
     }
 
     fn forget(&mut self, key: &Key) {
-        self.forgotten.extend(self.slot(key).map(|slot| (*key, slot.segment)));
-        self.remove(key);
+        let slot = self.remove(key);
+        self.forgotten.extend(slot.map(|slot| (*key, self.segments.of(slot).number)));
     }
 
     /// Whether the key is absent, although an opening could bring an old record of it back.
@@ -183,99 +143,114 @@ impl Index {
     }
 
     fn slot(&self, key: &Key) -> Option<Slot> {
-        let is_key = |slot: &Slot| entry(&self.segments, *slot).key == *key;
-        self.table.find(self.hasher.hash_one(key), is_key).copied()
+        let table = &self.tables[0];
+        table
+            .find(&self.segments, table.part(key))
+            .find(|&slot| key.starts_with(self.segments.key(slot)))
+    }
+
+    pub fn keys_with(&self, side: usize, half: &Half) -> Vec<Key> {
+        let slots = self.tables[side].find(&self.segments, half);
+        slots.map(|slot| self.segments.of(slot).entries.whole_key(slot.entry())).collect()
     }
 
     pub fn deadline_ms(&self, key: &Key) -> Option<u64> {
-        Some(entry(&self.segments, self.slot(key)?).deadline_ms)
+        self.slot(key).map(|slot| self.segments.of(slot).entries.deadlines.get(slot.entry()))
     }
 
     pub fn find(&self, key: &Key) -> Option<Found> {
-        let slot = self.slot(key)?;
-        let segment = &self.segments[rank(&self.segments, slot.segment)];
-        Some(segment.found(&segment.entries[slot.entry as usize]))
+        self.slot(key).map(|slot| self.segments.found(slot))
     }
 
     pub fn add_segment(&mut self, number: u32, source: Arc<dyn Source>) {
-        if let Some(sealed) = self.segments.back_mut() {
-            sealed.entries.shrink_to_fit();
-        }
-        self.segments.push_back(Segment {
-            number,
-            source,
-            entries: Vec::new(),
-            copies: Vec::new(),
-            runs: Vec::new(),
-            bytes: 0,
-            live_bytes: 0,
-            earliest_ms: u64::MAX,
-        });
+        self.segments.add(number, source, self.keys.bytes());
     }
 
     /// Takes in the next record of the newest segment. Returns whether its key is present now.
     pub fn apply(&mut self, offset: u32, header: &Header) -> bool {
-        let segment = self.segments.back_mut().expect("records follow their segment");
-        segment.bytes += u64::from(header.record_bytes());
-        segment.note_run(offset, header);
+        let rank = self.segments.len() - 1;
+        self.segments[rank].bytes += u64::from(header.record_bytes());
         // Only an extension has a deadline, so the others change nothing.
         if !header.kind.has_value() {
             return self.extend(&header.key, header.deadline_ms);
         }
-        let slot = segment.push(offset, header);
+        let slot = self.segments.push_entry(rank, offset, header);
         self.link(slot);
         true
+    }
+
+    /// Makes an entry its key's newest record.
+    fn link(&mut self, slot: Slot) {
+        let entry = self.segments.of(slot).entries.get(slot.entry());
+        self.remove(&entry.key);
+        self.lost.remove(&entry.key);
+        self.forgotten.remove(&entry.key);
+        self.unread.remove(&entry.key);
+        let segment = self.segments.of_mut(slot);
+        segment.live_bytes += u64::from(entry.bytes);
+        segment.earliest_ms = segment.earliest_ms.min(entry.deadline_ms);
+        self.tables.iter_mut().for_each(|table| table.insert(&self.segments, slot));
+        self.len += 1;
     }
 
     /// Returns whether the key is present.
     fn extend(&mut self, key: &Key, ms: u64) -> bool {
         self.miss_until(key, ms);
         let Some(slot) = self.slot(key) else { return false };
-        let rank = rank(&self.segments, slot.segment);
-        let entry = &mut self.segments[rank].entries[slot.entry as usize];
-        entry.deadline_ms = entry.deadline_ms.max(ms);
+        let deadlines = &mut self.segments.of_mut(slot).entries.deadlines;
+        deadlines.set(slot.entry(), deadlines.get(slot.entry()).max(ms));
         true
     }
 
-    fn remove(&mut self, key: &Key) {
-        let is_key = |slot: &Slot| entry(&self.segments, *slot).key == *key;
-        let Ok(found) = self.table.find_entry(self.hasher.hash_one(key), is_key) else { return };
-        let (slot, _) = found.remove();
-        let rank = rank(&self.segments, slot.segment);
-        let segment = &mut self.segments[rank];
-        let bytes = std::mem::take(&mut segment.entries[slot.entry as usize].bytes);
-        segment.live_bytes -= u64::from(bytes);
+    fn remove(&mut self, key: &Key) -> Option<Slot> {
+        let slot = self.slot(key)?;
+        self.tables.iter_mut().for_each(|table| table.remove(&self.segments, slot));
+        let segment = self.segments.of_mut(slot);
+        segment.live_bytes -= segment.entries.bytes.get(slot.entry());
+        segment.entries.bytes.set(slot.entry(), 0);
+        self.len -= 1;
+        Some(slot)
     }
 
     /// Gives the records whose extensions may be lost the longest life that any of those gave.
     pub fn make_up_for_lost_extensions(&mut self) {
         let Extensions { lost_before, lost_until_ms, .. } = self.extensions;
         let older = self.segments.iter_mut().filter(|segment| segment.number < lost_before);
-        let deadlines = older.flat_map(|s| &mut s.entries).map(|entry| &mut entry.deadline_ms);
+        for entries in older.map(|segment| &mut segment.entries) {
+            for nth in 0..entries.offsets.len() {
+                entries.deadlines.set(nth, lost_until_ms.max(entries.deadlines.get(nth)));
+            }
+        }
         let records = self.unread.values_mut().map(|record| &mut record.deadline_ms);
         let tails = self.unread_tails.values_mut().map(|tail| &mut tail.deadline_ms);
         let missed = self.lost.values_mut().chain(records).chain(tails);
-        deadlines.chain(missed).for_each(|ms| *ms = lost_until_ms.max(*ms));
+        missed.for_each(|ms| *ms = lost_until_ms.max(*ms));
     }
 
     pub fn latest_deadline_ms(&self) -> u64 {
-        self.segments.iter().flat_map(Segment::live).map(|e| e.deadline_ms).max().unwrap_or(0)
+        self.segments.iter().flat_map(|it| it.entries.live_deadlines()).max().unwrap_or(0)
     }
 
     pub fn expiring(&self, now_ms: u64) -> Vec<Key> {
         let due = self.segments.iter().filter(|segment| segment.earliest_ms < now_ms);
-        due.flat_map(Segment::live).filter(|e| e.deadline_ms < now_ms).map(|e| e.key).collect()
+        due.flat_map(|segment| segment.expiring(now_ms)).collect()
     }
 
-    /// Forgets every record whose deadline is before `now_ms`.
-    pub fn expire(&mut self, now_ms: u64) {
+    /// Forgets records whose deadline is before `now_ms`, and says whether that was all of them.
+    pub fn expire(&mut self, now_ms: u64) -> bool {
         let mut expired = Vec::new();
         for segment in self.segments.iter_mut().filter(|segment| segment.earliest_ms < now_ms) {
-            expired.extend(segment.live().filter(|e| e.deadline_ms < now_ms).map(|e| e.key));
-            let kept = segment.live().map(|e| e.deadline_ms).filter(|ms| *ms >= now_ms);
+            expired.extend(segment.expiring(now_ms));
+            let kept = segment.entries.live_deadlines().filter(|ms| *ms >= now_ms);
             segment.earliest_ms = kept.min().unwrap_or(u64::MAX);
+            if expired.len() >= EXPIRED_AT_ONCE {
+                break;
+            }
         }
         expired.iter().for_each(|key| self.forget(key));
+        if expired.len() >= EXPIRED_AT_ONCE {
+            return false;
+        }
         self.lost.retain(|_, deadline_ms| *deadline_ms >= now_ms);
         self.unread.retain(|_, record| record.deadline_ms >= now_ms);
         self.unread_tails.retain(|_, tail| tail.deadline_ms >= now_ms);
@@ -284,6 +259,7 @@ impl Index {
             std::mem::replace(last, step) != step
         });
         self.prunings += u64::from(is_new_step);
+        true
     }
 
     /// The last of the oldest segments that are worth retiring. Their live records will be copied,
@@ -291,14 +267,18 @@ impl Index {
     ///
     /// To copy records that are about to expire (by `soon_ms`) anyway, it takes two thirds. Those
     /// copies soon become waste behind live records themselves, and this way each round is smaller.
-    pub fn worth_retiring(&self, soon_ms: u64) -> Option<u32> {
+    pub fn worth_retiring(&self, now_ms: u64, soon_ms: u64) -> Option<u32> {
         let (mut waste_bytes, mut live_bytes, mut factor, mut last) = (0, 0, 1, None);
-        for (rank, segment) in self.segments.iter().enumerate() {
+        for (rank, segment) in
+            self.segments.iter().take_while(|it| it.earliest_ms >= now_ms).enumerate()
+        {
             live_bytes += segment.live_bytes;
-            if segment.earliest_ms <= soon_ms && segment.live().any(|e| e.deadline_ms <= soon_ms) {
+            if segment.earliest_ms <= soon_ms
+                && segment.entries.live_deadlines().any(|ms| ms <= soon_ms)
+            {
                 factor = 2;
                 // Waiting frees its waste soon, unless some of its records stay.
-                if segment.live().all(|e| e.deadline_ms <= soon_ms) {
+                if segment.entries.live_deadlines().all(|ms| ms <= soon_ms) {
                     continue;
                 }
             }
@@ -317,7 +297,7 @@ impl Index {
 
     pub fn live_in(&self, number: u32) -> Vec<Found> {
         let segment = self.segments.iter().filter(|segment| segment.number == number);
-        segment.flat_map(|segment| segment.live().map(|entry| segment.found(entry))).collect()
+        segment.flat_map(|segment| segment.entries.live().map(|nth| segment.found(nth))).collect()
     }
 
     /// A segment's file, and where its records end.
@@ -328,7 +308,7 @@ impl Index {
 
     /// Drops the oldest segment, and returns its length.
     pub fn remove_oldest(&mut self) -> u64 {
-        let Some(oldest) = self.segments.pop_front() else { return 0 };
+        let Some(oldest) = self.segments.remove_oldest() else { return 0 };
         assert_eq!(oldest.live_bytes, 0, "a retired segment holds nothing alive");
         self.forgotten.retain(|_, segment| *segment > oldest.number);
         self.suspects.remove(&oldest.number);
@@ -340,66 +320,29 @@ impl Index {
     pub fn list(&self, before: Option<Cursor>, limit: usize) -> (Vec<Key>, Option<Cursor>) {
         let before = before.map_or(u64::MAX, |cursor| cursor.0);
         let puts = self.segments.iter().rev().flat_map(|segment| {
-            let place = |entry: &Entry| PUTS | segment.position(entry.offset);
-            let end = segment.entries.partition_point(|entry| place(entry) < before);
-            let is_put = |entry: &&Entry| segment.copies.binary_search(&entry.offset).is_err();
-            segment.entries[..end].iter().rev().filter(is_put).map(move |e| (e, place(e)))
+            let (place, offsets) =
+                (|offset| PUTS | segment.position(offset), &segment.entries.offsets);
+            let end = offsets.partition_point(|offset| place(*offset) < before);
+            let is_put = |&nth: &usize| segment.copies.binary_search(&offsets[nth]).is_err();
+            (0..end)
+                .rev()
+                .filter(is_put)
+                .map(move |nth| (&segment.entries, nth, place(offsets[nth])))
         });
         let copies = self.segments.iter().flat_map(|segment| {
             let place = |offset: u32| !(PUTS | segment.position(offset));
             let start = segment.copies.partition_point(|offset| place(*offset) >= before);
             segment.copies[start..].iter().map(move |&offset| {
-                let nth = segment.entries.partition_point(|entry| entry.offset < offset);
-                (&segment.entries[nth], place(offset))
+                let nth = segment.entries.offsets.partition_point(|other| *other < offset);
+                (&segment.entries, nth, place(offset))
             })
         });
-        let mut older = puts.chain(copies).filter(|(entry, _)| entry.bytes > 0);
+        let mut older = puts.chain(copies).filter(|(entries, nth, _)| entries.bytes.get(*nth) > 0);
         let (mut keys, mut last) = (Vec::new(), before);
-        for (entry, place) in older.by_ref().take(limit) {
-            keys.push(entry.key);
+        for (entries, nth, place) in older.by_ref().take(limit) {
+            keys.push(entries.whole_key(nth));
             last = place;
         }
         (keys, older.next().map(|_| Cursor(last)))
-    }
-}
-
-impl Segment {
-    fn push(&mut self, offset: u32, header: &Header) -> Slot {
-        let Header { key, deadline_ms, .. } = *header;
-        self.entries.push(Entry { key, deadline_ms, offset, bytes: header.record_bytes() });
-        self.copies.extend((header.kind == Kind::Copy).then_some(offset));
-        Slot { segment: self.number, entry: self.entries.len() as u32 - 1 }
-    }
-
-    fn position(&self, offset: u32) -> u64 {
-        Position { segment: self.number, offset }.pack()
-    }
-
-    fn live(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter().filter(|entry| entry.bytes > 0)
-    }
-
-    fn found(&self, entry: &Entry) -> Found {
-        Found {
-            key: entry.key,
-            at: Position { segment: self.number, offset: entry.offset },
-            bytes: entry.bytes,
-            deadline_ms: entry.deadline_ms,
-            source: self.source.clone(),
-        }
-    }
-}
-
-impl Found {
-    /// The record's value, or `None` if it is damaged.
-    pub async fn read(&self) -> Result<Option<bytes::Bytes>, commonware_runtime::Error> {
-        let record = self.source.read_if_sound(self.at.offset, self.bytes).await?;
-        Ok(record.and_then(|record| self.value_in(&record)))
-    }
-
-    pub fn value_in(&self, record: &bytes::Bytes) -> Option<bytes::Bytes> {
-        let value = record.slice(HEADER_BYTES..);
-        let header = Header::decode(record, self.at);
-        header.filter(|header| header.key == self.key && header.matches(&value)).map(|_| value)
     }
 }

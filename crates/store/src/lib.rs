@@ -2,8 +2,8 @@
 //!
 //! A segment store is a row of numbered *segments*. Records are appended to the last one, and
 //! segments are removed from the front, so an older value of a key can never outlive a newer one.
-//! The whole index is in memory. A large sealed segment has an index file, so opening does not read
-//! it.
+//! The index is in memory, at 35 to 45 bytes a record. A large sealed segment has an index file, so
+//! opening does not read it.
 //!
 //! It runs on any commonware runtime. [`disk`] has a simulated disk that can crash and rot.
 
@@ -26,8 +26,7 @@ mod twins;
 mod writer;
 
 pub use directory::Directory;
-pub use index::{Lineage, Run, Timebase};
-pub use opening::Opening;
+pub use index::{Half, Keys, pair};
 pub use register::Register;
 pub use room::{Claim, IsDisplaced, MeasureSpace, Room, Space, Starting, WithRoom};
 pub use store::SegmentStore;

@@ -1,7 +1,7 @@
-//! Opening a segment store in two steps, for a user who keeps its clock in one.
+//! Opening a segment store.
 
 use crate::{
-    Config, Error, Key, Run, SegmentStore, Timebase,
+    Config, Error, Keys, SegmentStore,
     files::Files,
     probe::probe,
     recover::{Recovered, recover},
@@ -9,53 +9,39 @@ use crate::{
     store::{Shared, StoreMetrics},
     writer::Writer,
 };
-use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, telemetry::metrics::MetricsExt};
 use futures::future::{join, select};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc};
 use tokio::sync::mpsc;
 
 /// Requests that may wait for the writer. Further callers wait for room.
 const QUEUE: usize = 1024;
 
-/// A segment store that has been read, and neither writes nor forgets a record yet.
-pub struct Opening<E: Storage> {
-    context: E,
-    config: Config,
-    files: Files<E>,
-    recovered: Recovered<E::Blob>,
-}
+impl SegmentStore {
+    /// Opens or creates a segment store. All that it then holds is synced.
+    ///
+    /// The segment store's writer is spawned on `context`, so the task that made `context` must
+    /// outlive it.
+    pub async fn open<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+    ) -> Result<Self, Error> {
+        Self::open_for(context, config, Keys::Whole).await
+    }
 
-impl<E: Storage + Spawner + Clock + Metrics> Opening<E> {
-    /// The arguments are those of [`SegmentStore::open`].
-    pub async fn new(context: E, config: Config) -> Result<Self, Error> {
+    /// The same, for keys of either kind.
+    pub async fn open_for<E: Storage + Spawner + Clock + Metrics>(
+        context: E,
+        config: Config,
+        keys: Keys,
+    ) -> Result<Self, Error> {
         let context = context.child("shelf").with_attribute("shelf", &config.name);
         let (partition, version) = (config.name.clone(), config.version);
         let files = Files { context: context.child("files"), partition, version };
-        let recovered = recover(&files, config.segment_ms).await;
-        let recovered = recovered.map_err(|cause| Error::disk(&config.name, &cause))?;
-        Ok(Self { context, config, files, recovered })
-    }
-
-    /// A key's newest value, if it can be read.
-    pub async fn read(&self, key: Key) -> Option<Bytes> {
-        self.recovered.index.find(&key)?.read().await.ok()?
-    }
-
-    /// The runs that wrote its records.
-    pub fn runs(&self) -> BTreeSet<Run> {
-        self.recovered.index.runs()
-    }
-
-    /// Starts the store. It needs a `timebase` unless its deadlines mean the same in every run.
-    pub async fn finish(self, timebase: Option<Timebase>) -> Result<SegmentStore, Error> {
-        let Self { context, config, files, recovered } = self;
-        let Recovered { mut index, mut open, indexed, bounds, damage, extended } = recovered;
-        if let Some(timebase) = timebase {
-            open.limit_first_deadline(timebase.life_until_ms());
-            index.set_timebase(timebase, extended);
-        }
+        let recovered = recover(&files, config.segment_ms, keys).await;
+        let Recovered { index, open, indexed, bounds, damage } =
+            recovered.map_err(|cause| Error::disk(&config.name, &cause))?;
         let metrics = StoreMetrics {
             syncs: context.counter("syncs", "Group commits"),
             damaged: context.counter("damaged", "Records found damaged"),

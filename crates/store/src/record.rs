@@ -15,6 +15,9 @@ pub const MARK_BYTES: usize = 8;
 /// Where a segment's first record starts. There are two marks, as a crash may tear one.
 pub const FIRST_OFFSET: u32 = 2 * MARK_BYTES as u32;
 
+/// The CRC-32 of any bytes that are followed by their own.
+const CRC_RESIDUE: u32 = 0x2144_df1c;
+
 /// Where a record starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
@@ -45,8 +48,6 @@ pub enum Kind {
     Copy = 3,
     /// A read of the key failed, so every opening checks its value. It has no value itself.
     Doubt = 4,
-    /// Its key names the [run](crate::Run) that wrote the next records. It has no value.
-    Run = 5,
 }
 
 impl Kind {
@@ -72,14 +73,20 @@ impl Header {
     pub fn encode(&self, at: Position) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         let (body, checksum) = bytes.split_at_mut(HEADER_BYTES - 4);
-        let mut out = &mut *body;
+        body.copy_from_slice(&self.body());
+        checksum.copy_from_slice(&at.checksum(body).to_le_bytes());
+        bytes
+    }
+
+    fn body(&self) -> [u8; HEADER_BYTES - 4] {
+        let mut bytes = [0; HEADER_BYTES - 4];
+        let mut out = &mut bytes[..];
         out.put_u8(self.kind as u8);
         out.put_slice(&self.key);
         out.put_u64_le(self.deadline_ms);
         out.put_u32_le(self.value_bytes);
         out.put_u32_le(self.value_checksum);
         out.put_u32_le(self.synced);
-        checksum.copy_from_slice(&at.checksum(body).to_le_bytes());
         bytes
     }
 
@@ -98,8 +105,11 @@ impl Header {
     }
 
     fn decode_exactly(bytes: &[u8; HEADER_BYTES], at: Position) -> Option<Self> {
-        let (mut body, checksum) = bytes.split_at(HEADER_BYTES - 4);
-        if at.checksum(body).to_le_bytes() != checksum {
+        // A start does this for every record, and fewer than 64 bytes would be summed one by one.
+        let (mut placed, mut body) = ([0; 8 + HEADER_BYTES], &bytes[..]);
+        placed[..8].copy_from_slice(&at.pack().to_le_bytes());
+        placed[8..].copy_from_slice(bytes);
+        if crc32fast::hash(&placed) != CRC_RESIDUE {
             return None;
         }
         let kind = match body.get_u8() {
@@ -107,7 +117,6 @@ impl Header {
             2 => Kind::Extend,
             3 => Kind::Copy,
             4 => Kind::Doubt,
-            5 => Kind::Run,
             _ => return None,
         };
         let mut key = Key::default();
@@ -142,9 +151,9 @@ impl Link {
     pub const EMPTY: Self = Self(FIRST_OFFSET);
 
     /// Leaves out the header's own checksum, which would cancel the rest.
-    pub fn then(self, encoded: &[u8; HEADER_BYTES]) -> Self {
+    pub fn then<'a>(self, headers: impl IntoIterator<Item = &'a Header>) -> Self {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.0);
-        hasher.update(&encoded[..HEADER_BYTES - 4]);
+        hasher.update(Vec::from_iter(headers.into_iter().map(Header::body)).as_flattened());
         Self(hasher.finalize())
     }
 }

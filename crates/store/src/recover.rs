@@ -3,10 +3,10 @@
 //! Damage is left where it lies, so a crash straight after opening cannot hide it.
 
 use crate::{
-    Key, Run,
+    Key, Keys,
     bounds::BoundsFile,
     files::{File, Files, Opened, Source, Uncached, Unreadable, is_damage},
-    index::{Index, UnreadTail},
+    index::{ENTRY_BITS, Index, UnreadTail},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, Position, decode_marks},
     writer::OpenSegment,
 };
@@ -26,8 +26,6 @@ pub struct Recovered<B> {
     pub indexed: BTreeSet<u32>,
     pub bounds: BoundsFile,
     pub damage: u64,
-    /// Each extension in the log, with the run that wrote it.
-    pub extended: Vec<(Key, Run, u64)>,
 }
 
 pub struct RecoveredRecord {
@@ -89,7 +87,6 @@ struct Replay {
     /// The newest segment that has one.
     last_hole: Option<u32>,
     doubted: BTreeSet<Key>,
-    extended: Vec<(Key, Run, u64)>,
     /// Some segment says that it has a synced record.
     has_synced: bool,
     /// The newest segment that has a record.
@@ -100,10 +97,21 @@ struct Replay {
 /// The segment that was read last.
 struct Previous {
     number: u32,
-    /// One for each of its records. A link that was made while its end could not be read covers
-    /// only some of them.
-    links: Vec<Link>,
+    headers: Vec<Header>,
     has_hole: bool,
+}
+
+impl Previous {
+    /// A link that was made while its end could not be read covers only some of its records.
+    fn fits(&self, link: Link) -> bool {
+        let mut partial = self.headers.iter().scan(Link::EMPTY, |link, header| {
+            *link = link.then([header]);
+            Some(*link)
+        });
+        self.has_hole
+            || [Link::EMPTY, Link::EMPTY.then(&self.headers)].contains(&link)
+            || partial.any(|it| it == link)
+    }
 }
 
 impl Replay {
@@ -126,13 +134,12 @@ impl Replay {
 
     /// The link for a segment that has no record yet.
     fn link_for(&self, number: u32) -> Link {
-        self.before(number).and_then(|it| it.links.last().copied()).unwrap_or(Link::EMPTY)
+        Link::EMPTY.then(self.before(number).into_iter().flat_map(|it| &it.headers))
     }
 
     /// Notices if the segment before is not the one that this one followed, but an old copy.
     fn check_link(&mut self, number: u32, link: Link) {
-        let fits = |it: &Previous| it.has_hole || link == Link::EMPTY || it.links.contains(&link);
-        if !self.before(number).is_none_or(fits) {
+        if !self.before(number).is_none_or(|it| it.fits(link)) {
             self.note_hole(number - 1);
         }
     }
@@ -142,17 +149,11 @@ impl Replay {
             self.check_link(number, Link(first.header.synced));
             self.last_used = Some(number);
         }
-        let (mut link, mut links) = (Link::EMPTY, Vec::new());
         for RecoveredRecord { offset, header, is_sound } in &contents.records {
-            link = link.then(&header.encode(Position { segment: number, offset: *offset }));
-            links.push(link);
             self.index.apply(*offset, header);
             self.index.extensions.note(header);
             if !is_sound {
                 self.index.lose(&header.key);
-            }
-            if header.kind == Kind::Extend {
-                self.extended.push((header.key, self.index.last_run(), header.deadline_ms));
             }
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
         }
@@ -165,13 +166,15 @@ impl Replay {
             let deadline_ms = contents.latest_deadline_ms(self.segment_ms);
             self.index.unread_tails.insert(number, UnreadTail { len: Some(len), deadline_ms });
         }
-        self.previous = Some(Previous { number, links, has_hole });
+        let headers = contents.records.iter().map(|record| record.header).collect();
+        self.previous = Some(Previous { number, headers, has_hole });
     }
 }
 
 pub async fn recover<E: Storage + Clock>(
     files: &Files<E>,
     segment_ms: u64,
+    keys: Keys,
 ) -> Result<Recovered<E::Blob>, Error> {
     let (mut numbers, mut indexed) = (Vec::new(), BTreeSet::new());
     for file in files.list().await? {
@@ -180,7 +183,12 @@ pub async fn recover<E: Storage + Clock>(
             File::Index(number) => _ = indexed.insert(number),
         }
     }
-    let mut replay = Replay { segment_ms, ..Replay::default() };
+    let mut records = 0;
+    for &number in &indexed {
+        let len = open_index(files, number).await?.map_or(0, |(_, len)| len);
+        records += (len as usize / HEADER_BYTES).min(1 << ENTRY_BITS);
+    }
+    let mut replay = Replay { segment_ms, index: Index::new(keys, records), ..Replay::default() };
     // Segments are numbered without gaps, and an index file goes before its segment does.
     let bounds = BoundsFile::open(files).await?;
     let owed = bounds.get().first..bounds.get().end;
@@ -216,7 +224,7 @@ pub async fn recover<E: Storage + Clock>(
         replay.index.extensions.is_forgotten = true;
         open = begin_segment(files, open.number + 2, &mut replay).await?;
     }
-    let Replay { mut index, holes, last_hole, doubted, extended, last_used, .. } = replay;
+    let Replay { mut index, holes, last_hole, doubted, last_used, .. } = replay;
     index.extensions = index.extensions.merge(bounds.get().extensions);
     if let Some(segment) = last_hole {
         index.extensions.note_hole(segment);
@@ -238,7 +246,7 @@ pub async fn recover<E: Storage + Clock>(
     }
     let damage = holes + index.lost().len() as u64;
     index.is_marked_whole = bounds.get().is_whole && damage == 0;
-    Ok(Recovered { index, open, indexed, bounds, damage, extended })
+    Ok(Recovered { index, open, indexed, bounds, damage })
 }
 
 /// Cuts off the torn tail, and syncs the rest: it may have been read from the page cache.

@@ -136,7 +136,10 @@ fn first_cursor(shared: &Shared, opened_at: SystemTime) -> Option<Cursor> {
     let dice = (ms.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
     let index = shared.index.lock();
     let pages = dice % index.len().div_ceil(PAGE).max(1);
-    if pages == 0 { None } else { index.list(None, pages * PAGE).1 }
+    let (skipped, step) = (pages * PAGE, 64 * BATCH);
+    (0..skipped)
+        .step_by(step)
+        .fold(None, |cursor, done| index.list(cursor, step.min(skipped - done)).1)
 }
 
 fn next_due(shared: &Shared) -> Option<u32> {

@@ -1,16 +1,13 @@
 //! The handle that callers hold.
 
 use crate::{
-    Config, Cursor, Error, Key, MAX_VALUE_BYTES, Opening,
+    Cursor, Error, Half, Key, MAX_VALUE_BYTES,
     index::{Found, Index, Suspicion},
     record::Kind,
     writer::{QueuedRecord, Reply, Request},
 };
 use bytes::Bytes;
-use commonware_runtime::{
-    Clock, Metrics, Spawner, Storage,
-    telemetry::metrics::{Counter, Gauge},
-};
+use commonware_runtime::telemetry::metrics::{Counter, Gauge};
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicBool};
 use tokio::sync::{mpsc, oneshot};
@@ -67,17 +64,6 @@ pub struct SegmentStore {
 }
 
 impl SegmentStore {
-    /// Opens or creates a segment store. All that it then holds is synced.
-    ///
-    /// The segment store's writer is spawned on `context`, so the task that made `context` must
-    /// outlive it.
-    pub async fn open<E: Storage + Spawner + Clock + Metrics>(
-        context: E,
-        config: Config,
-    ) -> Result<Self, Error> {
-        Opening::new(context, config).await?.finish(None).await
-    }
-
     /// Sets a key's value and deadline, and returns once that is synced.
     pub async fn put(&self, key: Key, value: Bytes, keep_until_ms: u64) -> Result<(), Error> {
         self.write(key, value, keep_until_ms, true).await
@@ -119,6 +105,11 @@ impl SegmentStore {
     /// Whether the index has the key. A [`put`](Self::put) shows only once it is synced.
     pub fn contains(&self, key: Key) -> bool {
         self.kept_until(key).is_some()
+    }
+
+    /// In a store of [pairs](crate::Keys::Pairs), the keys that have this half on this side.
+    pub fn keys_with(&self, side: usize, half: Half) -> Vec<Key> {
+        self.shared.index.lock().keys_with(side, &half)
     }
 
     /// The record's deadline.
@@ -182,14 +173,19 @@ impl SegmentStore {
     ///
     /// It also has a share of the records checked for damage, without waiting for that.
     pub async fn prune(&self, now_ms: u64) -> Result<u64, Error> {
-        let through = self.ask(|reply| Request::Expire { now_ms, reply }).await?;
-        let Some(through) = through else { return Ok(0) };
         let mut freed = 0;
         // One request a segment, so that puts get their turn in between.
-        while let Some(bytes) = self.ask(|reply| Request::Retire { through, reply }).await? {
-            freed += bytes;
+        loop {
+            let (through, is_done) = self.ask(|reply| Request::Expire { now_ms, reply }).await?;
+            while let Some(through) = through
+                && let Some(bytes) = self.ask(|reply| Request::Retire { through, reply }).await?
+            {
+                freed += bytes;
+            }
+            if is_done {
+                return Ok(freed);
+            }
         }
-        Ok(freed)
     }
 
     /// Up to `limit` keys, last put first, and where to go on if there are more. The records that

@@ -10,6 +10,7 @@ use crate::{
     Config, Error, Key,
     bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
+    index::ENTRY_BITS,
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, MARK_BYTES, Position, encode_mark},
     recover::{Contents, SegmentFiles},
     store::Shared,
@@ -29,8 +30,8 @@ use tokio::sync::{mpsc, oneshot};
 /// With their headers, this many records still fit one vectored write.
 const BATCH_RECORDS: usize = 500;
 const BATCH_BYTES: u64 = 4 << 20;
-/// Bounds the headers that are kept in memory for the index file.
-const SEGMENT_RECORDS: usize = 1 << 15;
+/// Bounds the headers that are kept in memory for the index file. One more batch still has slots.
+const SEGMENT_RECORDS: usize = (1 << ENTRY_BITS) - 2 * BATCH_RECORDS;
 /// Leaves room for one more batch below 2³².
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// How often the folder is listed, to see whether a segment has been removed.
@@ -43,8 +44,9 @@ pub enum Request {
     Append { record: Option<QueuedRecord>, sync: bool, reply: Reply<bool> },
     /// Answers once the disk says whether the segment store is whole.
     Settle { reply: Reply<()> },
-    /// Forgets expired records, and answers with the last segment that is worth retiring.
-    Expire { now_ms: u64, reply: Reply<Option<u32>> },
+    /// Forgets some expired records. Answers with the last segment that is worth retiring, and
+    /// whether that was all.
+    Expire { now_ms: u64, reply: Reply<(Option<u32>, bool)> },
     /// Retires the oldest segment unless it comes after `through`, and answers with the bytes
     /// freed.
     Retire { through: u32, reply: Reply<Option<u64>> },
@@ -125,17 +127,12 @@ impl<B: Blob> OpenSegment<B> {
     fn place(&mut self, header: &Header) -> [u8; HEADER_BYTES] {
         let encoded = header.encode(Position { segment: self.number, offset: self.len });
         self.headers.extend(encoded);
-        self.next_link = self.next_link.then(&encoded);
+        self.next_link = self.next_link.then([header]);
         self.len += header.record_bytes();
         if header.kind.has_value() {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
         }
         encoded
-    }
-
-    /// A first deadline that is far off, by another clock, would keep the segment open.
-    pub fn limit_first_deadline(&mut self, ms: u64) {
-        self.first_deadline_ms = self.first_deadline_ms.map(|first_ms| first_ms.min(ms));
     }
 
     fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
@@ -297,10 +294,10 @@ impl<E: Storage + Clock> Writer<E> {
                 self.rescues = 0;
                 self.commit(batch).await;
                 let mut index = self.shared.index.lock();
-                index.expire(now_ms);
-                self.shared.is_scrub_due.store(true, Ordering::Relaxed);
+                let is_done = index.expire(now_ms);
+                self.shared.is_scrub_due.fetch_or(is_done, Ordering::Relaxed);
                 let soon_ms = now_ms.saturating_add(self.config.segment_ms).min(u64::MAX - 1);
-                _ = reply.send(Ok(index.worth_retiring(soon_ms)));
+                _ = reply.send(Ok((index.worth_retiring(now_ms, soon_ms), is_done)));
             }
             Request::Retire { through, reply } => {
                 self.commit(batch).await;
@@ -388,9 +385,6 @@ impl<E: Storage + Clock> Writer<E> {
                 self.seal().await?;
             }
         }
-        let run = self.shared.index.lock().run_to_name().filter(|_| !records.is_empty());
-        let run = run.map(|key| QueuedRecord::new(Kind::Run, key, Bytes::new(), 0));
-        let records = &[run.as_slice(), records].concat();
         let mut offset = self.open.len;
         if !records.is_empty() {
             self.open.write(records, sync).await?;
@@ -408,8 +402,7 @@ impl<E: Storage + Clock> Writer<E> {
             offset += header.record_bytes();
             present
         };
-        let mut present: Vec<_> = records.iter().map(apply).collect();
-        Ok(present.split_off(run.iter().len()))
+        Ok(records.iter().map(apply).collect())
     }
 
     /// Finishes the open segment and starts the next.

@@ -13,7 +13,7 @@ use lattice_protocol::{
     BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment, Tickets,
     ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
 };
-use lattice_relay::Pending;
+use lattice_relay::{Pending, State};
 use lattice_store::{Key, SegmentStore};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -72,12 +72,12 @@ impl Verdicts {
         recall(&self.store, block)
     }
 
-    /// Syncs a verdict, unless it contradicts an earlier one.
+    /// Syncs a verdict, unless it contradicts an earlier one. It stays until the floor passes `tick`.
     pub async fn record(
         &self,
         block: BlockId,
         verdict: Verdict,
-        until_ms: u64,
+        tick: u64,
     ) -> Result<Recorded, Error> {
         {
             let mut unsynced = self.unsynced.lock();
@@ -88,7 +88,7 @@ impl Verdicts {
             }
             *writers += 1;
         }
-        self.store.put(key(&block, verdict), Bytes::new(), until_ms).await?;
+        self.store.put(key(&block, verdict), Bytes::new(), tick).await?;
         let mut unsynced = self.unsynced.lock();
         match unsynced.get_mut(&block) {
             Some((_, writers)) if *writers > 1 => *writers -= 1,
@@ -99,17 +99,13 @@ impl Verdicts {
         Ok(Recorded { block, verdict })
     }
 
-    /// Frees verdicts that are past their time, except on blocks that are still `pending`.
-    pub async fn prune(
-        &self,
-        pending: &[BlockId],
-        until_ms: u64,
-        now_ms: u64,
-    ) -> Result<(), Error> {
-        let kept = pending.iter().filter_map(|&block| self.recall(block));
-        let keep = |it: Recorded| self.store.keep_until(key(&it.block, it.verdict), until_ms);
-        futures::future::try_join_all(kept.map(keep)).await?;
-        self.store.prune(now_ms).await?;
+    /// Frees the verdicts below the floor, except on blocks that are still unjudged.
+    pub async fn prune(&self, state: &State) -> Result<(), Error> {
+        let floor = state.floor().tick;
+        let kept = Vec::from_iter(state.unjudged().filter_map(|block| self.recall(block.id)));
+        let keep = |it: Recorded| self.store.keep_until(key(&it.block, it.verdict), floor);
+        futures::future::try_join_all(kept.into_iter().map(keep)).await?;
+        self.store.prune(floor).await?;
         Ok(())
     }
 }

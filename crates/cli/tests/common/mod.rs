@@ -7,7 +7,7 @@ pub mod browser;
 
 use lattice_executor::toy;
 use lattice_node::{Config, keyfile};
-use lattice_protocol::{Limits, Params, Registration, Rules, Seed, SigningKey, deal};
+use lattice_protocol::{Founded, Limits, Params, Registration, Rules, Seed, SigningKey, deal};
 use serde_json::Value;
 use std::{
     fs::{self, File},
@@ -87,12 +87,16 @@ pub struct Network {
 
 impl Network {
     pub fn found() -> Self {
-        let dir = TempDir::new().unwrap();
-        let places = [(); 4].map(|()| (free_address(), free_address()));
         let rules = Rules { module: toy::module(0).into(), limits: Limits::default() };
         let producer = SigningKey::new(&Seed([1; 32])).public();
         let chains = vec![Registration::new("toy".parse().unwrap(), producer, rules)];
-        let founded = deal(&mut rand::rng(), 4, Params::default(), chains, |index| {
+        Self::found_with(Params::default(), chains).0
+    }
+
+    pub fn found_with(params: Params, chains: Vec<Registration>) -> (Self, Founded) {
+        let dir = TempDir::new().unwrap();
+        let places = [(); 4].map(|()| (free_address(), free_address()));
+        let founded = deal(&mut rand::rng(), 4, params, chains, |index| {
             let (listen, api) = places[usize::from(index)];
             (listen.to_string(), format!("http://{api}"))
         });
@@ -118,7 +122,7 @@ impl Network {
                 compiled: None,
             }
         };
-        Self { configs: places.into_iter().enumerate().map(configure).collect(), dir }
+        (Self { configs: places.into_iter().enumerate().map(configure).collect(), dir }, founded)
     }
 
     /// `lattice SUBCOMMAND --config` for validator `n`.

@@ -1,9 +1,6 @@
 //! A chain's tips and terms with their proof, so that one validator's answer is enough.
 
-use super::{
-    Api, problems,
-    reads::{QUORUM_TIME, registered},
-};
+use super::{Api, problems, reads::registered};
 use axum::{
     Json,
     extract::{Request, State},
@@ -62,7 +59,7 @@ pub async fn chain_proof(
     };
     let newest = async {
         api.newest_that(wait.time(), is_news).await;
-        api.newest_that(QUORUM_TIME, |newest| newest.header.height >= height).await
+        api.newest_that(api.patience(), |newest| newest.header.height >= height).await
     };
     let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
     proof(&newest, &name, None).map(Json)
@@ -105,7 +102,8 @@ pub async fn voucher(
     let state = match consensus.certified_above(own.height) {
         Some(later) if later.iter().all(is_same) => state,
         _ => {
-            let newest = api.newest_that(QUORUM_TIME, |newest| newest.header.height >= certified);
+            let newest =
+                api.newest_that(api.patience(), |newest| newest.header.height >= certified);
             let newest = api.limits.waits.take(1)?.hold(newest).await?;
             newest.ok_or_else(problems::not_synced)?.state.clone()
         }
@@ -131,7 +129,7 @@ pub async fn from_height(
 ) -> Result<Response, Problem> {
     if min_height > Some(api.validator.state().height()) {
         let reached =
-            api.newest_that(QUORUM_TIME, |newest| Some(newest.header.height) >= min_height);
+            api.newest_that(api.patience(), |newest| Some(newest.header.height) >= min_height);
         api.limits.waits.take(1)?.hold(reached).await?.ok_or_else(problems::not_synced)?;
     }
     Ok(next.run(request).await)
@@ -144,8 +142,12 @@ impl Api {
         nonce: Digest,
     ) -> Result<(Arc<Finalized>, ReaderWitness), Problem> {
         self.state()?;
-        let proven =
-            self.limits.waits.take(1)?.hold(timeout(QUORUM_TIME, self.until_held(nonce))).await?;
+        let proven = self
+            .limits
+            .waits
+            .take(1)?
+            .hold(timeout(self.patience(), self.until_held(nonce)))
+            .await?;
         proven.ok().flatten().ok_or_else(problems::not_synced)
     }
 

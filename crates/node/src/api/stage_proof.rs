@@ -1,6 +1,6 @@
 //! A block's stage with its proof, so that one validator's answer is enough.
 
-use super::{Api, chain_proof, problems, reads::QUORUM_TIME};
+use super::{Api, chain_proof, problems};
 use axum::{Json, extract::State};
 use lattice_http::{
     Problem,
@@ -60,7 +60,8 @@ impl Api {
             Some(nonce) => self.holding(nonce).await.map(|(height, it)| (height, Some(it)))?,
             None => {
                 let least = self.state()?.height();
-                let newest = self.newest_that(QUORUM_TIME, |it| it.header.height >= least).await;
+                let newest =
+                    self.newest_that(self.patience(), |it| it.header.height >= least).await;
                 (newest.ok_or_else(problems::not_synced)?, None)
             }
         };

@@ -4,10 +4,9 @@
 //! validators at once. So whatever a failed read has cost is [read again](crate::reread), and its
 //! segment is not retired meanwhile. That holds up the later segments too, so it has limits.
 
-use super::{Entry, Found, Index, Slot, Suspicion, entry, rank};
+use super::{Found, Index, Slot, Suspicion};
 use crate::{Key, files::Source, record::Header};
 use std::{
-    hash::BuildHasher,
     ops::Bound::{self, Unbounded},
     sync::Arc,
 };
@@ -41,7 +40,7 @@ impl Index {
     /// Call it before the record is forgotten.
     pub(super) fn note_unread(&mut self, key: &Key) {
         let Some(slot) = self.slot(key) else { return };
-        let Entry { bytes, deadline_ms, .. } = *entry(&self.segments, slot);
+        let Found { bytes, deadline_ms, .. } = self.segments.found(slot);
         self.unread.insert(*key, UnreadRecord { slot, bytes, deadline_ms, since: self.prunings });
     }
 
@@ -56,9 +55,7 @@ impl Index {
     /// The unread record with the next key, going round.
     pub fn next_unread(&self, after: Bound<Key>) -> Option<Found> {
         let (_, record) = self.unread.range((after, Unbounded)).chain(&self.unread).next()?;
-        let segment = &self.segments[rank(&self.segments, record.slot.segment)];
-        let found = segment.found(&segment.entries[record.slot.entry as usize]);
-        Some(Found { bytes: record.bytes, ..found })
+        Some(Found { bytes: record.bytes, ..self.segments.found(record.slot) })
     }
 
     /// The oldest segment that must stay for the sake of something unread.
@@ -67,7 +64,8 @@ impl Index {
         let wanted: u64 = live_bytes.chain(self.unread.values().map(|it| it.bytes.into())).sum();
         let allowed = segment_bytes.saturating_mul(SPARE_SEGMENTS).saturating_add(2 * wanted);
         let patience = if self.bytes() > allowed { LEAST_PRUNINGS } else { MOST_PRUNINGS };
-        let records = self.unread.values().map(|record| (record.slot.segment, record.since));
+        let records =
+            self.unread.values().map(|record| (self.segments.of(record.slot).number, record.since));
         let tails = self.unread_tails.keys().map(|segment| (*segment, 0));
         let held = records.chain(tails).filter(|(_, since)| self.prunings - since < patience);
         held.map(|(segment, _)| segment).min()
@@ -75,23 +73,20 @@ impl Index {
 
     /// From now on nothing comes back in this segment, so it can be removed.
     pub fn give_up(&mut self, segment: u32) {
-        self.unread.retain(|_, record| record.slot.segment != segment);
+        self.unread.retain(|_, record| self.segments.of(record.slot).number != segment);
         self.unread_tails.remove(&segment);
     }
 
     /// Takes back a record that has been read after all, unless it was replaced or given up since.
     pub fn revive(&mut self, found: &Found) {
-        let is_it = |record: &&UnreadRecord| {
-            record.slot.segment == found.at.segment
-                && entry(&self.segments, record.slot).offset == found.at.offset
-        };
+        let is_it = |record: &&UnreadRecord| self.segments.found(record.slot).at == found.at;
         let Some(record) = self.unread.get(&found.key).filter(is_it) else { return };
         let UnreadRecord { slot, bytes, deadline_ms, .. } = *record;
-        let rank = rank(&self.segments, slot.segment);
-        let entry = &mut self.segments[rank].entries[slot.entry as usize];
-        (entry.bytes, entry.deadline_ms) = (bytes, deadline_ms);
+        let entries = &mut self.segments.of_mut(slot).entries;
+        entries.bytes.set(slot.entry(), bytes.into());
+        entries.deadlines.set(slot.entry(), deadline_ms);
         self.link(slot);
-        self.note_revival(slot.segment);
+        self.note_revival(found.at.segment);
     }
 
     /// An examination may have passed over what is back, or be waiting for the disk.
@@ -100,43 +95,29 @@ impl Index {
         self.suspects.insert(segment, Suspicion::Due);
     }
 
-    /// Makes an entry its key's newest record.
-    pub(super) fn link(&mut self, slot: Slot) {
-        let Entry { key, bytes, deadline_ms, .. } = *entry(&self.segments, slot);
-        self.remove(&key);
-        self.lost.remove(&key);
-        self.forgotten.remove(&key);
-        self.unread.remove(&key);
-        let rank = rank(&self.segments, slot.segment);
-        let segment = &mut self.segments[rank];
-        segment.live_bytes += u64::from(bytes);
-        segment.earliest_ms = segment.earliest_ms.min(deadline_ms);
-        let rehash = |slot: &Slot| self.hasher.hash_one(entry(&self.segments, *slot).key);
-        self.table.insert_unique(self.hasher.hash_one(key), slot, rehash);
-    }
-
     /// Gives an unread segment its file, which has opened at last.
     pub fn set_source(&mut self, number: u32, source: Arc<dyn Source>, len: u32) {
         let Some(tail) = self.unread_tails.get_mut(&number) else { return };
         tail.len = Some(len);
-        let rank = rank(&self.segments, number);
+        let rank = self.segments.rank_of_number(number);
         self.segments[rank].source = source;
     }
 
     /// Takes in the next record of an unread tail. Its extensions went unheeded at the opening, so
     /// it is kept as long as any lost extension could ask.
     pub fn revive_from_tail(&mut self, number: u32, offset: u32, header: &Header, is_sound: bool) {
-        let (key, rank) = (header.key, rank(&self.segments, number));
+        let (key, rank) = (header.key, self.segments.rank_of_number(number));
         self.segments[rank].bytes += u64::from(header.record_bytes());
-        self.segments[rank].note_run(offset, header);
-        let newest = self.slot(&key).map(|slot| slot.segment).or(self.forgotten.get(&key).copied());
+        let newest = self
+            .slot(&key)
+            .map(|slot| self.segments.of(slot).number)
+            .or(self.forgotten.get(&key).copied());
         if !header.kind.has_value() || newest > Some(number) {
             return;
         }
         let promised_ms = self.deadline_ms(&key).or(self.unread_until(&key)).unwrap_or(0);
-        let own_ms = self.converted_ms(rank, offset, header.deadline_ms);
-        let deadline_ms = own_ms.max(promised_ms).max(self.extensions.lost_until_ms);
-        let slot = self.segments[rank].push(offset, &Header { deadline_ms, ..*header });
+        let deadline_ms = header.deadline_ms.max(promised_ms).max(self.extensions.lost_until_ms);
+        let slot = self.segments.push_entry(rank, offset, &Header { deadline_ms, ..*header });
         self.link(slot);
         self.note_revival(number);
         if !is_sound {

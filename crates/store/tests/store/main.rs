@@ -8,7 +8,7 @@ mod freeing;
 mod listing;
 mod losses;
 mod outages;
+mod pairs;
 mod register;
 mod rescue;
-mod runs;
 mod starts;

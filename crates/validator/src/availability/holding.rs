@@ -8,7 +8,7 @@ use crate::{
     backing::MOST_BACKERS,
     bucket::ChainBuckets,
     context::Context,
-    disk::chunks::{SPARE_TICKS, relay_lag_ms},
+    disk::chunks::SPARE_TICKS,
     peers::Budget,
     recent::Recent,
     wire::{ChunkDelivery, Message},
@@ -119,7 +119,7 @@ impl Holder {
                 return None;
             }
             self.buckets.charge(ctx.now, chain, chain.weight_ms(&header.body));
-            self.paid.insert(block, Paid { at_ms: ctx.disk.ages.now_ms(), until }, 1);
+            self.paid.insert(block, Paid { at_ms: (ctx.running_ms)(), until }, 1);
         }
         self.writing.insert((block, tick), backers.into_iter().collect());
         self.batch.push(AvailabilityJob::Hold {
@@ -153,7 +153,7 @@ impl Holder {
     fn free_until(&self, ctx: &Context, block: &BlockId, tick: u64) -> Option<u64> {
         let (params, chunks) = (ctx.validator_set.params(), &ctx.disk.chunks);
         let free_ms = (params.retention_ms / 48).max(VOTE_TICKS * params.tick_ms());
-        let paid = self.paid.get(block).filter(|it| ctx.disk.ages.now_ms() < it.at_ms + free_ms);
+        let paid = self.paid.get(block).filter(|it| (ctx.running_ms)() < it.at_ms + free_ms);
         let needs_no_record = chunks.lasts(block, tick) || ctx.state.pending_block(block).is_some();
         let until = if needs_no_record { tick } else { paid?.until };
         chunks.contains(block).then_some(until)
@@ -185,10 +185,7 @@ impl Holder {
     ) -> bool {
         // A vote for a far-off tick would outlive this disk, since a new one waits only for the next.
         let timely = key.1 <= ctx.state.tick() + 1 && !ctx.state.has_lapsed(key.1);
-        // Nothing is pruned during a stall, so a long one must bring nothing new.
-        let is_stalled = ctx.disk.ages.stalled_ms() > relay_lag_ms(ctx.validator_set.params());
         if !timely
-            || is_stalled
             || !ctx.peers.spend(
                 from,
                 Budget::AvailabilityVotes,
@@ -232,7 +229,7 @@ impl Holder {
         let Some(chain) = ctx.state.chain(&header.chain) else { return true };
         let step_ms = ctx.validator_set.params().retention_ms / 4;
         // Proofs age by the running time, which goes on during a pause.
-        let (noted_at, latest) = (ctx.disk.ages.now_ms(), chain.finalized.number);
+        let (noted_at, latest) = ((ctx.running_ms)(), chain.finalized.number);
         let numbers = match self.final_numbers.get(&header.chain) {
             Some(&old) if noted_at < old.noted_at + step_ms => old,
             Some(old) if noted_at < old.noted_at + 2 * step_ms => {

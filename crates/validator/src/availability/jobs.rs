@@ -45,7 +45,10 @@ impl JobRunner {
                 // A relay block with our nonce outweighs a clock that is far past relay time.
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
+                // Nothing is pruned during a stall, so a long one must bring nothing new.
+                let is_stalled = shared.freshness.still_ms() > relay_lag_ms(params);
                 let held = match new {
+                    _ if is_stalled && self.handle.state().height() > 0 => None,
                     Some(new) => {
                         let held = self.hold(new.0, new.1, until).await?;
                         held.inspect(|_| chunks.index.unrecorded.note(block, until - SPARE_TICKS))
@@ -83,7 +86,6 @@ impl JobRunner {
             shared.meters.dropped("disk_full");
             return Ok(None);
         }
-        shared.archive.note_a_stall(relay_lag_ms(shared.validator_set.params()) / 8).await?;
         shared.chunks.hold(header, chunk, shared.local_ms(), tick).await.map(Some)
     }
 }

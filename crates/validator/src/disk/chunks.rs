@@ -5,12 +5,12 @@
 
 use crate::{
     Error,
-    disk::{ages::slack_ms, archive::has_final_number, index::ChunkIndex},
+    disk::{archive::Coverage, index::ChunkIndex, slack_ms},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use lattice_erasure::{Chunk, ProvenChunk};
-use lattice_protocol::{BlockId, Header, Params, SignedHeader, decode, encode};
+use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
 use lattice_relay::State;
 use lattice_store::{Cursor, Key, SegmentStore};
 use parking_lot::Mutex;
@@ -65,7 +65,6 @@ impl Held {
 pub struct Chunks {
     pub index: ChunkIndex,
     store: SegmentStore,
-    archive: SegmentStore,
     /// A block's writes take turns, so that none shortens the life that another gave.
     writing: Arc<Mutex<BTreeMap<BlockId, Weak<tokio::sync::Mutex<()>>>>>,
     /// The chunks with an earlier deadline may go.
@@ -73,18 +72,17 @@ pub struct Chunks {
 }
 
 impl Chunks {
-    pub fn new(store: SegmentStore, archive: SegmentStore) -> Self {
-        let index = ChunkIndex::new(Arc::new(store.clone()), Arc::new(archive.clone()));
-        Self { index, store, archive, writing: Arc::default(), floor: Arc::default() }
+    pub fn new(store: SegmentStore, archive: Coverage) -> Self {
+        let index = ChunkIndex::new(Arc::new(store.clone()), archive);
+        Self { index, store, writing: Arc::default(), floor: Arc::default() }
     }
 
     pub async fn read(&self, block: &BlockId) -> Option<Stored> {
         read(&self.store, block.0).await
     }
 
-    /// Whether this block or a sibling is known to be final.
-    pub fn is_number_final(&self, header: &Header) -> bool {
-        has_final_number(&self.archive, header)
+    pub(super) fn is_writing(&self, block: &BlockId) -> bool {
+        self.writing.lock().get(block).is_some_and(|turn| turn.strong_count() > 0)
     }
 
     fn turn(&self, block: BlockId) -> Arc<tokio::sync::Mutex<()>> {
@@ -113,8 +111,6 @@ impl Chunks {
         let tick = tick.max(self.index.lost_until(&block).unwrap_or(0));
         let stored = Stored { header, chunk: chunk.into_inner(), stored_ms };
         self.store.put(block.0, encode(&stored).into(), tick).await?;
-        // An earlier copy may have been pruned meanwhile, and its header with it.
-        self.note_held(&stored.header);
         Ok(Held(block))
     }
 
@@ -145,9 +141,8 @@ impl Chunks {
     /// Frees the chunks that have been released, and gives the floor that it went by.
     pub async fn prune(&self) -> Result<u64, Error> {
         let floor = self.floor.load(Relaxed);
-        let expiring = Vec::from_iter(self.store.expiring(floor).into_iter().map(BlockId));
         self.store.prune(floor).await?;
-        self.forget_held(&expiring);
+        self.forget_held();
         Ok(floor)
     }
 

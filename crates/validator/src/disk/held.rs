@@ -10,11 +10,12 @@
 use crate::{
     Handle, Missing,
     disk::chunks::{Chunks, Stored},
+    wire::Query,
 };
 use lattice_protocol::{BlockId, ChainName, Header, SignedHeader, WINDOW};
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Bound,
 };
 
@@ -79,6 +80,7 @@ impl Reading {
             *self = Self { revivals: chunks.revivals(), ..Self::default() };
         }
         while self.page.is_empty() && !self.is_last_page {
+            commonware_runtime::reschedule().await;
             let (page, next) = chunks.list(self.next_page, READ_CHUNKS).await;
             (self.page, self.next_page, self.is_last_page) = (page.into(), next, next.is_none());
         }
@@ -107,17 +109,14 @@ impl Chunks {
         if matches!(age, Age::Newest) || !list.contains_key(&place) {
             list.insert(place, header.clone());
         }
-        forget_final(list, |header| self.is_number_final(header));
+        forget_final(list, |it| self.index.archive.has(&Query::Final(it.chain.clone(), it.number)));
     }
 
-    /// Forgets the headers of those of `blocks` whose chunks are gone.
-    pub(crate) fn forget_held(&self, blocks: &[BlockId]) {
-        if blocks.is_empty() {
-            return;
-        }
-        let blocks = BTreeSet::from_iter(blocks);
+    /// Forgets the headers whose chunks are gone.
+    pub(crate) fn forget_held(&self) {
+        let stays = |block: &_| self.is_writing(block) || self.index.is_or_was_here(block);
         for list in self.index.headers.by_chain.lock().values_mut() {
-            list.retain(|(_, block), _| !blocks.contains(block) || self.index.contains(block));
+            list.retain(|(_, block), _| stays(block));
         }
     }
 

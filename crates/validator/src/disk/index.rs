@@ -1,8 +1,8 @@
 //! What the stages may know of the disk. It is all in memory, and they cannot change it.
 
-use crate::disk::{archive::has_final_proof, held::HeldHeaders, unrecorded::Unrecorded};
+use crate::disk::{archive::Coverage, held::HeldHeaders, unrecorded::Unrecorded};
 use lattice_protocol::{BlockId, Header};
-use lattice_store::{Key, SegmentStore};
+use lattice_store::{Half, Key, SegmentStore};
 use std::sync::Arc;
 
 /// Which records of a store are synced.
@@ -10,6 +10,10 @@ pub trait Index: Send + Sync {
     fn kept_until(&self, key: Key) -> Option<u64>;
 
     fn count(&self) -> usize;
+
+    fn keys_with(&self, _side: usize, _half: Half) -> Vec<Key> {
+        Vec::new()
+    }
 
     /// Up to `most` of the records that damage has taken, and how many there are. A segment
     /// whose damage may take more counts as one.
@@ -47,6 +51,10 @@ impl Index for SegmentStore {
         self.len()
     }
 
+    fn keys_with(&self, side: usize, half: Half) -> Vec<Key> {
+        self.keys_with(side, half)
+    }
+
     fn lost(&self, most: usize) -> (Vec<Key>, usize) {
         let (keys, count) = self.lost(most);
         (keys, count + self.suspect_segments())
@@ -73,13 +81,13 @@ impl Index for SegmentStore {
 #[derive(Clone)]
 pub struct ChunkIndex {
     index: Arc<dyn Index>,
-    archive: Arc<dyn Index>,
+    pub(super) archive: Coverage,
     pub(crate) headers: Arc<HeldHeaders>,
     pub unrecorded: Arc<Unrecorded>,
 }
 
 impl ChunkIndex {
-    pub fn new(index: Arc<dyn Index>, archive: Arc<dyn Index>) -> Self {
+    pub fn new(index: Arc<dyn Index>, archive: Coverage) -> Self {
         Self { index, archive, headers: Arc::default(), unrecorded: Arc::default() }
     }
 
@@ -98,7 +106,7 @@ impl ChunkIndex {
 
     /// Whether the disk of the chunks or of the proofs may be reading nothing at all.
     pub fn may_be_out(&self) -> bool {
-        self.index.may_be_out() || self.archive.may_be_out()
+        self.index.may_be_out() || self.archive.index.may_be_out()
     }
 
     /// Whether a chunk of this block is here, or one of a block that cannot be final without it.
@@ -134,6 +142,6 @@ impl ChunkIndex {
     }
 
     pub fn is_final(&self, block: &BlockId) -> bool {
-        has_final_proof(&*self.archive, block)
+        self.archive.is_final(block)
     }
 }

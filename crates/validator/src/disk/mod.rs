@@ -1,6 +1,5 @@
-//! The disk (R3): chunks, rulings, how old they are, and whether any was lost.
+//! The disk (R3): chunks, rulings, and whether any was lost.
 
-pub mod ages;
 pub mod archive;
 pub mod chunks;
 pub mod denials;
@@ -11,15 +10,18 @@ pub mod pages;
 pub mod read_places;
 pub mod unrecorded;
 
-use ages::Ages;
 use archive::Coverage;
 use index::{ChunkIndex, Index};
 use std::sync::Arc;
 
+/// An hour, if chunks are kept for a day.
+pub fn slack_ms(params: &lattice_protocol::Params) -> u64 {
+    params.retention_ms / 24
+}
+
 /// What the stages may know of the disk. Reads and writes are jobs.
 pub struct Disk {
     pub chunks: ChunkIndex,
-    pub ages: Ages,
     /// The full pages of records.
     pub pages: Arc<dyn Index>,
     /// Which proofs the archive has.

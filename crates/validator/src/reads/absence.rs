@@ -7,10 +7,7 @@
 
 use crate::{
     Known, Missing, Stage,
-    disk::{
-        ages::Ages,
-        archive::{Coverage, Recall, is_below_the_floor},
-    },
+    disk::archive::{Coverage, Recall, is_below_the_floor},
     wire::Series,
 };
 use lattice_protocol::{BlockId, Signers, Thresholds, ValidatorIndex};
@@ -133,16 +130,12 @@ impl<'a> Search<'a> {
 /// How far a known block is through its retention time.
 pub struct Retention<'a> {
     pub known: &'a Known,
-    pub ages: &'a Ages,
     pub state: &'a State,
 }
 
 impl Retention<'_> {
-    /// A new disk takes every ruling for new, and time switched off ages none. The floor knows better.
     fn is_ruling_old(&self) -> bool {
-        let is_old =
-            |proof| self.ages.is_bundle_over(proof) || is_below_the_floor(proof, self.state);
-        self.known.proof.as_ref().is_some_and(is_old)
+        self.known.proof.as_ref().is_some_and(|proof| is_below_the_floor(proof, self.state))
     }
 
     /// Refuses a block whose time is over, so that nobody is asked. A block that was dropped can be

@@ -132,20 +132,10 @@ impl Handle {
         let chain = state.chain(chain).filter(|one| (1..=one.finalized.number).contains(&number));
         let chain = chain.ok_or(absence::of_number(number))?;
         let series = Series::Final(chain.name.clone());
-        let query = series.query(number);
-        let record = match self.0.archive.get_or_header(&query, &self.0.chunks).await {
-            Some(record) => record,
-            None if self.0.archive.coverage.is_inherited(&chain.finalized.id) => {
-                return Err(Missing::Expired);
-            }
-            None if number < chain.finalized.number
-                && self.0.archive.coverage.is_over(&series, number) =>
-            {
-                return Err(Missing::Expired);
-            }
-            None => self.lookup(query).await.map_err(absence::undecided)?,
-        };
-        Ok(record.known(None))
+        if !self.0.archive.coverage.is_kept(&series, number) {
+            return Err(Missing::Expired);
+        }
+        Ok(self.record(series.query(number)).await?.known(None))
     }
 
     /// The bundle of a saved block, rebuilt from its chunks and checked against its header.
@@ -168,7 +158,7 @@ impl Handle {
             }
         }
         let state = self.state();
-        let retention = Retention { known: &known, ages: &self.0.ages, state: &state };
+        let retention = Retention { known: &known, state: &state };
         retention.check()?;
         let header = Box::new(known.header.body.clone());
         let answer =

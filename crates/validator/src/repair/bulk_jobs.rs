@@ -114,7 +114,7 @@ impl JobRunner {
             (&self.handle.0.archive, self.handle.0.validator_set.clone());
         let verify = move || (sift(&mut queries, records, &validator_set), queries);
         let (genuine, left) = self.work(Urgency::Check, verify).await?;
-        try_join_all(genuine.into_iter().map(|record| archive.restore(record))).await?;
+        try_join_all(genuine.into_iter().map(|record| archive.put(record))).await?;
         Ok(left)
     }
 }

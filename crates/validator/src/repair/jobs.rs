@@ -30,7 +30,6 @@ pub enum RepairJob {
     /// Cuts this validator's chunk from a rebuilt bundle, and keeps it until this tick.
     Restore(Box<Known>, Bytes, u64),
     FileProof(Box<BlockRecord>),
-    FileEvidence(Box<BlockRecord>),
     CheckProofs,
     ReadProofs(ValidatorIndex, Vec<Query>),
     /// Verifies and files a peer's answers to these queries.
@@ -103,12 +102,11 @@ impl JobRunner {
                 known.header.body.id(),
                 self.restore(*known, bundle, tick).await?,
             ),
-            RepairJob::FileProof(record) => {
-                shared.archive.restore(*record).await.map(|()| RepairDone::Written)?
-            }
-            RepairJob::FileEvidence(record) => {
-                shared.archive.restore_evidence(&record).await.map(|()| RepairDone::Written)?
-            }
+            RepairJob::FileProof(record) => shared
+                .archive
+                .restore(*record, &self.handle.state())
+                .await
+                .map(|()| RepairDone::Written)?,
             RepairJob::CheckProofs => {
                 shared.archive.check().await.map(|()| RepairDone::CheckedProofs)?
             }

@@ -8,7 +8,7 @@ mod review;
 
 pub use review::{Review, Reviewed, Start};
 
-use crate::{context::Context, disk::ages::slack_ms, repair::jobs::RepairJob, wire::Message};
+use crate::{context::Context, disk::slack_ms, repair::jobs::RepairJob, wire::Message};
 use lattice_net::To;
 use lattice_policy::Backoff;
 use lattice_protocol::ValidatorIndex;

@@ -108,9 +108,8 @@ fn take_batch(
         due += all_left.min(BATCH as u64) * left(series, *next);
         let count = due / all_left;
         due %= all_left;
-        let lacking =
-            (*next + 1 - count..=*next).filter(|&it| !ctx.disk.proofs.seems_here(series, it));
-        queries.extend(lacking.map(|number| series.query(number)));
+        let all = (*next + 1 - count..=*next).map(|number| series.query(number));
+        queries.extend(all.filter(|query| !ctx.disk.proofs.has(query)));
         *next -= count;
     }
     queries

@@ -1,12 +1,7 @@
 //! Repair of proofs: every validator keeps the proof of every block's end, for longer than its chunk.
 //!
-//! The relay chain says how many rulings each series has. The lacking
-//! numbers are looked up, newest first, down to those that have had their life. A new disk cannot
-//! tell those by any clock, and liars can serve proofs back to genesis. So it takes the word of
-//! `faulty` + 1 peers, of whom one is honest and has kept them for long enough.
-//!
-//! The state also names the disputes that have disabled somebody. Their outcomes are never over, and
-//! nor is the proof of a chain's final tip.
+//! The state says which numbers of each series are kept, and the lacking ones are looked up, newest
+//! first. It also names the disputes that have disabled somebody, whose outcomes are kept for good.
 
 #[cfg(test)]
 mod tests;
@@ -16,11 +11,8 @@ use crate::{
     bucket::Bucket,
     context::Context,
     repair::{jobs::RepairJob, proof_batches::ProofBatches},
-    wire::{Message, Query, Series},
+    wire::{Query, Series},
 };
-use lattice_net::To;
-use lattice_protocol::{Signers, ValidatorIndex};
-use lattice_relay::MAX_CHAINS;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
@@ -51,16 +43,12 @@ pub struct Proofs {
     /// The walks look nothing up meanwhile.
     is_batching: bool,
     walks: BTreeMap<Series, Walk>,
-    /// The outcomes and tips that were lately asked for, and when to ask again.
+    /// The outcomes that were lately asked for, and when to ask again.
     lasting: BTreeMap<Query, u64>,
     open: usize,
     budget: Bucket,
     is_checking: bool,
     look_at: u64,
-    ask_at: u64,
-    /// The peers that have yet to say which proofs are over, and what the others have said.
-    awaited: Signers,
-    said_over: BTreeMap<Series, Vec<u64>>,
 }
 
 impl Proofs {
@@ -74,14 +62,13 @@ impl Proofs {
             ((next + 1).saturating_sub(*numbers.start()) + behind).max(1)
         };
         let missing: u64 = ctx.disk.proofs.unchecked().into_iter().map(of_series).sum();
-        let missing = missing + ctx.disk.proofs.lacking_for_good().len() as u64;
+        let missing = missing + ctx.disk.proofs.lacking_evidence().len() as u64;
         missing.max(ctx.disk.proofs.is_damaged().into())
     }
 
     /// Gives the lookups to begin.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
-        let is_idle =
-            self.walks.is_empty() && self.lasting.is_empty() && !ctx.disk.proofs.is_unsaved();
+        let is_idle = self.walks.is_empty() && self.lasting.is_empty();
         if is_idle && ctx.synced() && ctx.now < self.look_at {
             return Vec::new();
         }
@@ -94,7 +81,7 @@ impl Proofs {
     fn want_lasting(&mut self, ctx: &Context) -> Vec<Query> {
         self.lasting.retain(|_, again_at| ctx.now < *again_at);
         let mut queries = Vec::new();
-        for query in ctx.disk.proofs.lacking_for_good() {
+        for query in ctx.disk.proofs.lacking_evidence() {
             if ctx.synced() && !self.lasting.contains_key(&query) && self.take_place(ctx) {
                 self.lasting.insert(query.clone(), ctx.now + ctx.policy.silence_ms);
                 queries.push(query);
@@ -111,23 +98,15 @@ impl Proofs {
     }
 
     fn want_series(&mut self, ctx: &mut Context) -> Vec<Query> {
-        self.believe_peers(ctx);
         let unchecked = ctx.disk.proofs.unchecked();
         self.walks.retain(|series, _| unchecked.contains_key(series));
         let is_wanting = !unchecked.is_empty() || ctx.disk.proofs.is_damaged();
-        let wants_a_check = ctx.synced() && is_wanting || ctx.disk.proofs.is_unsaved();
-        if wants_a_check && !std::mem::replace(&mut self.is_checking, true) {
+        if is_wanting && !std::mem::replace(&mut self.is_checking, true) {
             ctx.job(RepairJob::CheckProofs);
         }
         self.is_batching = ctx.synced() && self.batches.on_tick(ctx, &unchecked);
         if !ctx.synced() || !is_wanting {
             return Vec::new();
-        }
-        if ctx.now >= self.ask_at {
-            self.ask_at = ctx.now + ctx.policy.silence_ms;
-            self.awaited = ctx.thresholds().indices().collect();
-            self.said_over = unchecked.keys().map(|series| (series.clone(), Vec::new())).collect();
-            ctx.send(To::Others, &Message::AskExpired);
         }
         let steps = MOST_STEPS.div_ceil(unchecked.len().max(1) as u64);
         let mut all = Vec::from_iter(unchecked);
@@ -151,8 +130,7 @@ impl Proofs {
         }
         let mut queries = Vec::new();
         for number in (*numbers.start()..=walk.next).rev().take(steps as usize) {
-            // The check stops at the first, also if only a part of its record is lost.
-            if number == *numbers.start() || !ctx.disk.proofs.seems_here(series, number) {
+            if !ctx.disk.proofs.has(&series.query(number)) {
                 if self.is_batching
                     || self.open >= MOST_OPEN
                     || !self.budget.take(ctx.now, PRICE_MS, BURST_MS)
@@ -177,9 +155,6 @@ impl Proofs {
             walk.failed += u64::from(record.is_none());
         }
         match record {
-            Some(record) if matches!(query, Query::Dispute(_)) => {
-                ctx.job(RepairJob::FileEvidence(Box::new(record)))
-            }
             Some(record) => ctx.job(RepairJob::FileProof(Box::new(record))),
             None => self.budget.charge(ctx.now, FAILURE_PRICE_MS),
         }
@@ -187,29 +162,5 @@ impl Proofs {
 
     pub fn on_checked(&mut self) {
         self.is_checking = false;
-    }
-
-    /// It needs no nonce, since a proof that has had its life stays over.
-    pub fn on_expired(&mut self, from: ValidatorIndex, over: Vec<(Series, u64)>) {
-        if !self.awaited.contains(from) {
-            return;
-        }
-        self.awaited.remove(from);
-        for (series, number) in BTreeMap::from_iter(over.into_iter().take(MAX_CHAINS + 1)) {
-            self.said_over.entry(series).and_modify(|numbers| numbers.push(number));
-        }
-    }
-
-    fn believe_peers(&mut self, ctx: &Context) {
-        let faulty = ctx.thresholds().faulty();
-        for (series, numbers) in self.said_over.iter_mut().filter(|(_, all)| all.len() > faulty) {
-            let (_, &mut number, _) = numbers.select_nth_unstable_by(faulty, |a, b| b.cmp(a));
-            // Only the highest can matter again.
-            numbers.truncate(faulty);
-            let tip = series.tip(&ctx.state);
-            if number.min(tip) > 0 {
-                ctx.disk.proofs.note_over(series, number.min(tip));
-            }
-        }
     }
 }

@@ -13,8 +13,6 @@ impl Recovery {
         message: Message,
     ) {
         match message {
-            Message::AskExpired => serving::on_ask_expired(ctx, from),
-            Message::Expired(over) => self.proofs.on_expired(from, over),
             Message::AskPages { number } => {
                 serving::on_ask_pages(ctx, &mut reads.server, from, number)
             }

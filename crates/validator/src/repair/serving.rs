@@ -5,15 +5,12 @@ use crate::{
     peers::{Budget, LEAST_PRICE_US},
     reads::serving::RecordServer,
     repair::{jobs::RepairJob, proof_batches::BATCH},
-    wire::{Message, Query},
+    wire::Query,
 };
-use lattice_net::To;
 use lattice_protocol::ValidatorIndex;
 
 /// An honest peer asks each time another, so this is far above what it needs.
 const PAGES_PRICE_US: u64 = 100_000;
-/// An honest peer asks every few seconds, and the answer names every chain.
-const EXPIRED_PRICE_US: u64 = 500_000;
 
 pub fn on_ask_pages(
     ctx: &mut Context,
@@ -35,12 +32,4 @@ pub fn on_ask_proofs(
     let price_us = (1 + queries.len() as u64) * LEAST_PRICE_US;
     let is_paid = ctx.peers.spend(from, Budget::Lookups, price_us, ctx.now);
     server.read(ctx, from, is_paid, RepairJob::ReadProofs(from, queries));
-}
-
-pub fn on_ask_expired(ctx: &mut Context, from: ValidatorIndex) {
-    if ctx.peers.spend(from, Budget::Lookups, EXPIRED_PRICE_US, ctx.now) {
-        ctx.send(To::One(from), &Message::Expired(ctx.disk.proofs.last_over()));
-    } else {
-        ctx.meters.dropped("peer_over_budget");
-    }
 }

@@ -31,7 +31,7 @@ struct Timer {
 impl Timer {
     /// For how long `value` has been seen.
     fn follow(&mut self, ctx: &Context, value: u64) -> u64 {
-        let now_ms = ctx.disk.ages.now_ms();
+        let now_ms = (ctx.running_ms)();
         if self.value != Some(value) {
             *self = Self { value: Some(value), seen_ms: now_ms, ..Self::default() };
         }

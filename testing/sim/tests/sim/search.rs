@@ -116,7 +116,7 @@ fn a_search_is_the_same_on_any_number_of_cores() {
 const NEEDED: &str = "Vote Certificate Resolver Hello Shown Entries Piece WantBlock WantFinals \
     Finals WantSnapshot Snapshot ChunkDelivery AskAvailabilityVote AvailabilityVote Backing Share \
     Assignments Approvals Calls Want Chunk Lookup Found AskPages Pages \
-    AskExpired Expired WantTime Time Intent Intents Attest AskUnrecorded Unrecorded";
+    WantTime Time Intent Intents Attest AskUnrecorded Unrecorded";
 
 #[test]
 fn no_block_waits_a_minute_with_every_hint_dropped_and_every_liars_hint_false() {

@@ -148,7 +148,6 @@ fn a_holder_signs_for_free_for_half_an_hour_and_never_for_a_tick_that_has_lapsed
     holder.on_ask(&mut h.ctx, 4, block.id, 0);
     assert!(h.ctx.effects.is_empty());
     h.age(1_799_999);
-    h.ctx.disk.ages.note(&h.ctx.state);
     assert!(signs_again(&mut h, &mut holder, &block));
     holder.writing.clear();
     h.age(1);

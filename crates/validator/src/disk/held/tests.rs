@@ -1,14 +1,10 @@
 use super::*;
-use crate::{
-    BlockRecord,
-    disk::{ages::Ages, archive::Archive},
-    validation::code,
-};
+use crate::{BlockRecord, disk::archive::Archive, validation::code};
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use lattice_protocol::USUAL_BUNDLE_BYTES;
 use lattice_relay::testing::{Net, chain};
 use lattice_store::{
-    Config, SegmentStore,
+    Config, Keys, SegmentStore,
     disk::{SimDisk, WithDisk},
 };
 use std::time::Duration;
@@ -65,17 +61,17 @@ fn list_after(steps: &[Step]) -> (Vec<SignedHeader>, SignedHeader) {
         let mut headers = serials.map(|serial| net.block(serial).header.clone());
         let applied = net.approve(serials[1]);
         let disk = SimDisk::new(0);
-        let open = async |name: &'static str| {
+        let open = async |name: &'static str, keys| {
             let config =
                 Config { name: name.into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1 };
-            SegmentStore::open(WithDisk::new(context.child(name), disk.clone()), config)
+            SegmentStore::open_for(WithDisk::new(context.child(name), disk.clone()), config, keys)
                 .await
                 .unwrap()
         };
-        let (store, archive) = (open("chunks").await, open("archive").await);
-        let ages = Ages::frozen(net.validator_set.params());
-        let rulings = Archive::open(archive.clone(), ages.clone()).await;
-        let start = || Chunks::new(store.clone(), archive.clone());
+        let (store, archive) =
+            (open("chunks", Keys::Whole).await, open("archive", Keys::Pairs).await);
+        let rulings = Archive::new(archive, crate::ArchiveKeys::new(&net.keys[0].seed), None);
+        let start = || Chunks::new(store.clone(), rulings.coverage.clone());
         let (code, mut chunks) = (code(&net.validator_set), start());
         let encoding = code.encode(b"any");
         let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();

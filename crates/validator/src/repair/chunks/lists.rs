@@ -3,17 +3,21 @@
 //! Any quorum has an honest one of them. So once its old votes have lapsed, a disk that has lost data
 //! asks which chunks have no record yet. It is done only when it has restored or disproved all that
 //! a quorum names. Each list is worked off a little at a time, so a liar's holds up only itself.
+//!
+//! A list also denies every block that it leaves out. So what few hold is disproved without a question.
 
 use super::{Gap, Repair, Start};
-use crate::{context::Context, peers::Budget, wire::Message};
+use crate::{context::Context, peers::Budget, reads::absence::includes_a_holder, wire::Message};
 use lattice_net::To;
-use lattice_protocol::{BlockId, ValidatorIndex};
-use std::collections::BTreeMap;
+use lattice_protocol::{BlockId, Digest, ValidatorIndex};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The newest so many. That is minutes of every chain's highest rate.
 const MOST_LISTED: usize = 4096;
 /// Of each list.
 const TRIED_AT_ONCE: usize = 2;
+/// Of each list, in one tick.
+const SETTLED_AT_ONCE: usize = 32;
 const LIST_PRICE_US: u64 = 500_000;
 
 pub(super) struct Lists {
@@ -22,12 +26,18 @@ pub(super) struct Lists {
     ask_at: u64,
     /// The height of each peer's state, and what is left of its list.
     answers: BTreeMap<ValidatorIndex, (u64, Vec<BlockId>)>,
+    /// How many lists named each block, by the start of its id. Two that are alike only cost a try.
+    named: BTreeMap<u64, u32>,
 }
 
 impl Lists {
     pub fn new(tick: u64) -> Self {
-        Self { tick, ask_at: 0, answers: BTreeMap::new() }
+        Self { tick, ask_at: 0, answers: BTreeMap::new(), named: BTreeMap::new() }
     }
+}
+
+fn short_name(block: &BlockId) -> u64 {
+    Digest(block.0).number()
 }
 
 impl Repair {
@@ -55,14 +65,19 @@ impl Repair {
         (tick, height): (u64, u64),
         blocks: &[BlockId],
     ) {
-        if let Some(lists) = self.lists.as_mut().filter(|lists| lists.tick == tick) {
+        let is_awaited =
+            |lists: &&mut Lists| lists.tick == tick && !lists.answers.contains_key(&from);
+        if let Some(lists) = self.lists.as_mut().filter(is_awaited) {
             let blocks = blocks[..blocks.len().min(MOST_LISTED)].to_vec();
-            lists.answers.entry(from).or_insert((height, blocks));
+            for name in BTreeSet::from_iter(blocks.iter().map(short_name)) {
+                *lists.named.entry(name).or_default() += 1;
+            }
+            lists.answers.insert(from, (height, blocks));
         }
     }
 
     pub(super) fn settle_lists(&mut self, ctx: &mut Context) {
-        let Some(Lists { tick, ask_at, answers }) = &mut self.lists else { return };
+        let Some(Lists { tick, ask_at, answers, named }) = &mut self.lists else { return };
         let (tick, mut settled) = (*tick, 1);
         if ctx.now >= *ask_at {
             *ask_at = ctx.now + ctx.policy.resend_ms;
@@ -70,13 +85,17 @@ impl Repair {
             let to = To::Some(ctx.thresholds().indices().filter(owes).collect());
             ctx.send(to, &Message::AskUnrecorded { tick });
         }
+        let heard =
+            1 + answers.values().filter(|(height, _)| ctx.state.height() >= *height).count();
         let is_settled = |block: &mut BlockId| {
-            ctx.disk.chunks.lasts(block, tick)
+            let deniers = heard.saturating_sub(named[&short_name(block)] as usize);
+            includes_a_holder(ctx.thresholds(), deniers)
+                || ctx.disk.chunks.lasts(block, tick)
                 || ctx.state.pending_block(block).is_some()
                 || self.given_up.get(block).is_some_and(|given_up| given_up.0 >= tick)
         };
         for (height, blocks) in answers.values_mut() {
-            while blocks.pop_if(is_settled).is_some() {}
+            std::iter::from_fn(|| blocks.pop_if(is_settled)).take(SETTLED_AT_ONCE).for_each(drop);
             // What the peer has left out is pending or has a record at its height.
             settled += usize::from(blocks.is_empty() && ctx.state.height() >= *height);
             for &block in blocks.iter().rev().take(TRIED_AT_ONCE) {

@@ -1,5 +1,6 @@
 use super::*;
 use crate::{disk::archive::Recall, harness::Harness};
+use lattice_protocol::{Attestation, ValidatorIndex};
 use lattice_relay::testing::chain;
 
 /// A validator with an empty archive, of a chain that has so many final blocks.
@@ -33,33 +34,37 @@ fn a_proof_that_nobody_gives_stays_missing_and_is_asked_for_again() {
 }
 
 #[test]
-fn proofs_are_over_only_on_the_word_of_a_third_and_one() {
-    let (mut h, mut proofs) = wiped(30, 5);
-    let faulty = h.ctx.thresholds().faulty() as ValidatorIndex;
-    proofs.on_tick(&mut h.ctx);
-    assert!(matches!(h.sent()[..], [(_, Message::AskExpired)]));
-    let mut over_after = |peers: RangeInclusive<ValidatorIndex>, number| {
-        for from in peers.clone().chain(peers) {
-            proofs.on_expired(from, vec![(Series::Final(chain(0)), number); 2]);
-        }
-        proofs.on_tick(&mut h.ctx);
-        (1..=5)
-            .filter(|&number| h.ctx.disk.proofs.is_over(&Series::Final(chain(0)), number))
-            .count()
+fn proofs_are_over_only_once_the_clock_has_left_them_a_whole_life_behind() {
+    let (mut h, mut proofs) = wiped(4, 3);
+    let life_ms = h.ctx.validator_set.params().proof_life_ms();
+    let mut wanted_at = |h: &mut Harness, to_ms| {
+        let step = Attestation::Clock { from_ms: h.net.state.clock_ms(), to_ms };
+        h.net.step(&[h.net.attested(step)]);
+        h.follow();
+        h.ctx.disk.proofs.follow(h.ctx.state.clone());
+        h.pass(h.ctx.policy.silence_ms);
+        let queries = proofs.on_tick(&mut h.ctx);
+        queries.iter().for_each(|query| proofs.on_found(&mut h.ctx, query.clone(), None));
+        assert!(h.sent().is_empty());
+        numbers(&queries)
     };
-    assert_eq!(over_after(1..=faulty, u64::MAX), 0);
-    assert_eq!(over_after(11..=11, 2), 2, "one honest peer has let two go");
-    assert_eq!(over_after(12..=20, 0), 2);
-    assert_eq!(over_after(21..=21, 5), 5);
-    assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (1, Recall::Recent));
-    assert_eq!(numbers(&h.ctx.disk.proofs.lacking_for_good()), [5], "only the tip is still wanted");
+    assert_eq!(
+        wanted_at(&mut h, life_ms),
+        [3, 2, 1],
+        "they may have been made just before this step"
+    );
+    assert_eq!(wanted_at(&mut h, 2 * life_ms - 1), [3, 2, 1]);
+    assert_eq!(wanted_at(&mut h, 2 * life_ms + 600_000), [3], "only the tip is still wanted");
+    assert!(h.ctx.disk.proofs.is_over(&Series::Final(chain(0)), 3));
+    let serial = h.net.include(&chain(0));
+    h.net.approve(serial);
+    assert_eq!(wanted_at(&mut h, 9 * life_ms), [4]);
 }
 
 #[test]
 fn no_proof_of_an_earlier_epoch_is_missed() {
-    let (mut h, mut proofs) = wiped(4, 0);
     let (mut net, _) = lattice_relay::testing::Net::carried(1, 1000);
-    h.ctx.disk.proofs.begin_after(net.validator_set.opening().unwrap());
+    let (mut h, mut proofs) = (Harness::of(net.clone(), 0), Proofs::default());
     h.ctx.disk.proofs.follow(net.state.clone().into());
     assert_eq!((proofs.missing(&h.ctx), h.ctx.disk.proofs.recall()), (0, Recall::Recent));
     let serial = net.include(&chain(0));

@@ -67,7 +67,7 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
     .unwrap();
 }
 
-/// No holder learns which rulings are over, and the state alone rules out that the block had one.
+/// The state alone rules out that the block had a ruling.
 #[test]
 #[ignore = "slow"]
 fn a_saved_block_is_served_and_has_its_stage_before_any_archive_is_back() {
@@ -77,7 +77,6 @@ fn a_saved_block_is_served_and_has_its_stage_before_any_archive_is_back() {
         let truth = orphan(world);
         save(world, &truth, &[2, 3, 4]).await;
         world.net().surrender(|packet| match message_of(packet) {
-            Some(Message::Expired(_)) => Fate::Lose,
             Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
             Some(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
             _ => Fate::Deliver,
@@ -99,7 +98,7 @@ fn a_saved_block_is_served_and_has_its_stage_before_any_archive_is_back() {
 
 #[test]
 #[ignore = "slow"]
-fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
+fn a_holder_that_skipped_a_ruling_misleads_no_peer() {
     simulate(&setup(80, 10, PERIOD), async |world| {
         world.run_heights(2).await;
         let truth = invalid(world);
@@ -107,32 +106,31 @@ fn a_holder_that_has_yet_to_learn_what_it_skipped_misleads_no_peer() {
         world.expect("it has its chunk", 30_000, |world| world.holds(6, &truth)).await;
         world.machine(6).kill();
         forget_a_ruling(world, &truth).await;
-        world.net().surrender(|packet| match message_of(packet) {
-            Some(Message::Expired(_)) => Fate::Lose,
-            _ => Fate::Deliver,
-        });
         world.machine(6).start();
         world.run_for(30_000).await;
         // Its chunk has gone with the others, and a liar brings it back.
         spread(world, &truth, 0, 6);
         world.run_for(1000).await;
-        assert!(world.holds(6, &truth) && !is_done(world, 6));
+        assert!(world.holds(6, &truth));
         assert_eq!(stage(world, 5, &truth).await, Err(Missing::Expired));
     })
     .unwrap();
 }
 
-/// A stall does not age the votes from before it, so after a stall they outlive the ruling on the same disk.
+/// A liar then brings its chunks back.
+async fn outlive_its_ruling(world: &mut World, truth: &Truth) {
+    pause_past_the_horizon(world).await;
+    (2..7).for_each(|to| spread(world, truth, 0, to));
+    world.run_for(1000).await;
+}
+
 #[test]
-fn a_chunk_that_outlives_its_ruling_in_a_stall_gives_no_stage() {
+fn a_chunk_that_outlives_its_ruling_gives_no_stage() {
     simulate(&setup(84, 7, 10_000), async |world| {
         let truth = invalid(world);
         rule_on(world, &truth).await;
         world.run_heights(5).await;
-        world.machines.iter().for_each(Machine::pause);
-        world.skip(52 * HOUR_MS).await;
-        world.machines.iter().for_each(Machine::resume);
-        world.run_for(120_000).await;
+        outlive_its_ruling(world, &truth).await;
         for validator in 2..7 {
             assert!(world.holds(validator, &truth));
             assert_eq!(stage(world, validator, &truth).await, Err(Missing::Expired));
@@ -188,10 +186,7 @@ fn a_loser_is_told_from_its_invalid_sibling_once_their_number_is_final() {
         let truth = invalid(world);
         rule_on(world, &truth).await;
         world.run_heights(5).await;
-        world.machines.iter().for_each(Machine::pause);
-        world.skip(52 * HOUR_MS).await;
-        world.machines.iter().for_each(Machine::resume);
-        world.run_for(120_000).await;
+        outlive_its_ruling(world, &truth).await;
         let loser = world.producers[0].make(world.producers[0].tip(), None);
         assert_eq!(loser.header.body.number, truth.header.body.number);
         world.producers[0].hand_in_to(&loser, vec![2]);

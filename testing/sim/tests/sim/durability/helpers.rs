@@ -166,6 +166,51 @@ fn helping_slows_other_blocks_by_under_a_tenth() {
     .unwrap();
 }
 
+/// Sixty chains make a bundle of 5 MiB every 6 s, until there are three for each validator. They are as
+/// many as `LATTICE_HELPERS` says. Six hundred take about half an hour.
+#[test]
+#[ignore = "long"]
+fn a_new_disk_in_a_large_network_under_load() {
+    let validators = std::env::var("LATTICE_HELPERS").map_or(100, |count| count.parse().unwrap());
+    let mut setup = setup(validators, 0, Behaviour::Silent, 5 << 20, u64::MAX);
+    let load = Load { interval_ms: 6000, phase_ms: None, ..setup.loads[0] };
+    (setup.chains, setup.loads) = (vec![Conduct::Honest; 60], vec![load; 60]);
+    (setup.hardware, setup.quick) = (Some(Hardware::REFERENCE), true);
+    setup.scale_bundles(64);
+    (setup.loads[0].active_ms, setup.loads[0].interval_ms) = ([0, 0], 1000);
+    simulate(&setup, async |world| {
+        world.run_heights(2).await;
+        world.produce();
+        world.run_for(300 * u64::from(validators)).await;
+        let (seen, clock) = (Arc::new(Mutex::new((0, Vec::new()))), world.handle(1).unwrap());
+        let noted = seen.clone();
+        world.net().surrender(move |sent| {
+            let (parts, rebuilt_ms) = &mut *noted.lock();
+            match (sent.to == VICTIM).then(|| message_of(sent)).flatten() {
+                Some(Message::Rebuilt { .. }) => rebuilt_ms.push(clock.state().time_ms()),
+                _ if sent.from == VICTIM => *parts += usize::from(message_of(sent).is_some_and(|it| is_for_repair(&it))),
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        for nth in 0..14 {
+            if nth == 4 {
+                wipe(world, VICTIM);
+            }
+            let (began_ms, helped) = (world.now_ms(), seen.lock().1.len());
+            world.finalize_one(0).await;
+            println!("a block took {} ms, beside {} chunks from helpers", world.now_ms() - began_ms, seen.lock().1.len() - helped);
+        }
+        let is_back = |world: &World| world.handle(VICTIM).is_some_and(|it| it.status().repair.missing < 10);
+        world.expect("it has its chunks", 120_000, is_back).await;
+        let (restored, (parts, ms)) = (world.handle(VICTIM).unwrap().status().repair.restored, seen.lock().clone());
+        let rate = 900 * ms.len() as u64 / (ms[ms.len() * 9 / 10] - ms[0]);
+        println!("{restored} chunks took {} from helpers, at {rate} a second, and {parts} parts of bundles", ms.len());
+        assert!(rate * 10 >= 8 * u64::from(validators));
+    })
+    .unwrap();
+}
+
 /// Among four nobody helps with chunks, so only the batches bring proofs. One peer forges all but the
 /// first of its answers, under certificates that are genuine.
 #[test]

@@ -50,6 +50,17 @@ async fn sleep_until(world: &mut World, validators: usize, period: u64, until_ms
     world.run_heights(5 * period).await;
 }
 
+/// Lets 52 hours pass, where no period ends. A ruling ages only from the clock's next step.
+async fn pause_past_the_horizon(world: &mut World) {
+    world.run_for(1000).await;
+    for hours in [2, 50] {
+        world.machines.iter().for_each(Machine::pause);
+        world.skip(hours * HOUR_MS).await;
+        world.machines.iter().for_each(Machine::resume);
+        world.run_for(120_000).await;
+    }
+}
+
 /// Its parent is never handed in, so it is never included.
 fn orphan(world: &World) -> Arc<Truth> {
     let producer = &world.producers[0];

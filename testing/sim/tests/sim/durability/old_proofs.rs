@@ -6,7 +6,7 @@ use lattice_protocol::RulingKind;
 use lattice_sim::{Flaw, Setup, simulate};
 use lattice_validator::{BlockRecord, Stage, wire::Query};
 
-/// No period ends, so nothing but the passing hours has a validator prune and save its notes.
+/// No period ends, so nothing but the passing hours has a validator prune.
 fn setup(seed: u64) -> Setup {
     Setup { period_heights: 10_000, ..Setup::new(seed, 4) }
 }
@@ -17,10 +17,7 @@ fn restart_all(world: &mut World) {
 }
 
 async fn outlive_the_proofs(world: &mut World) {
-    world.run_for(1000).await;
-    world.machines.iter().for_each(Machine::pause);
-    world.skip(52 * HOUR_MS).await;
-    world.machines.iter().for_each(Machine::resume);
+    pause_past_the_horizon(world).await;
     world.run_heights(270).await;
     restart_all(world);
     world.expect_health(60_000).await;
@@ -32,9 +29,9 @@ fn new_disks_remember_which_proofs_are_over_when_all_restart_at_once() {
         let (first, tip) = (world.finalize_one(0).await, world.finalize_one(0).await);
         outlive_the_proofs(world).await;
         for validator in 0..4 {
-            // It hears which are over only after its first relay blocks, which have it save its notes.
+            // It gets the tip's proof only after its first relay blocks.
             world.net().surrender(|packet| match message_of(packet) {
-                Some(Message::Expired(_)) => Fate::Lose,
+                Some(Message::Found(_)) => Fate::Lose,
                 _ => Fate::Deliver,
             });
             wipe(world, validator);
@@ -133,7 +130,6 @@ fn the_ruling_on_an_invalid_block_is_missed_until_it_is_over() {
         world.expect("repair is done", 60_000, |world| is_done(world, 6)).await;
         assert_eq!(world.handle(6).unwrap().block(truth.id()).await.unwrap().stage, Stage::Invalid);
 
-        // The new disk has given it a whole life.
         proofs::grow_old(world, 52).await;
         wipe(world, 5);
         world.expect("repair is done", 120_000, |world| is_done(world, 5)).await;

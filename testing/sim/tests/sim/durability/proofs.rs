@@ -6,7 +6,7 @@ use lattice_protocol::BlockId;
 use lattice_sim::{Setup, fuzz::get, simulate};
 use lattice_validator::{
     BlockRecord,
-    wire::{Found, Query, Series},
+    wire::{Found, Query},
 };
 
 fn setup(seed: u64) -> Setup {
@@ -59,12 +59,7 @@ fn repair_is_not_done_while_a_proof_is_missing() {
     simulate(&setup(71), async |world| {
         let truth = world.finalize_one(0).await;
         grow_old(world, 30).await;
-        // Validator 0 says that it has expired, and the others' answers are slow.
-        let chain = truth.header.body.chain.clone();
-        let send = forge(world, move |from, to, message| match (from, to, message) {
-            (3, 0, Message::AskExpired) => {
-                Forgery::Reply(Message::Expired(vec![(Series::Final(chain.clone()), 1)]))
-            }
+        let send = forge(world, |from, to, message| match (from, to, message) {
             (_, 3, Message::Found(_)) => Forgery::Loss,
             _ => Forgery::None,
         });
