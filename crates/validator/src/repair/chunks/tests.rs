@@ -391,3 +391,23 @@ fn a_new_disk_that_replays_the_relay_chain_wants_help_for_its_blocks() {
     rig.pass(0);
     assert!(rig.repair.gaps.contains_key(&block.id), "it counts if it is still pending");
 }
+
+/// Bug 641. A producer and one liar have given each holder other chunks.
+#[test]
+fn lists_disprove_what_few_hold_and_never_a_block_that_may_be_saved() {
+    let mut rig = Rig { h: Harness::new(100), ..Rig::new(false, Vec::new()) };
+    rig.h.facts().disk.is_intact = Box::new(|| false);
+    rig.tick(VOTE_TICKS + 2);
+    let holders = 3..3 + rig.h.ctx.thresholds().data_chunks() as u64;
+    for peer in 3..100 {
+        let mut list = Vec::from_iter((1..4096).map(|nth| block(peer << 12 | nth)));
+        list.splice(..0, holders.contains(&peer).then_some(block(0)));
+        rig.repair.on_unrecorded(peer as ValidatorIndex, (1, 0), &list);
+    }
+    let tried = Vec::from_iter((0..200).flat_map(|_| rig.pass(100)));
+    assert_eq!((tried, rig.is_marked), (vec![block(0)], false));
+    rig.h.hold_until(block(0), 1);
+    rig.repair.on_outcome(&mut rig.h.ctx, block(0), Outcome::Restored(1));
+    rig.pass(100);
+    assert!(rig.is_marked);
+}
