@@ -20,4 +20,4 @@ The new disk said 0 without them. The paused validator came back, the third was 
 
 **What remains.** A list has the newest 4,096. An old copy of a disk that nobody notices does not ask.
 A peer that has lost data too answers with what it has, and so counts among the faulty third.
-By argument, a producer and one liar can give each honest holder 4,096 different chunks without a record. A new disk among 600 then needs over four hours to disprove them, and does not say 0 before that.
+Lists full of junk took hours to disprove, which was [bug 641](bug-641-lists-of-junk.md).

@@ -567,3 +567,26 @@ Each was changed after it failed. Nobody else has read these yet.
 
 Three tests demanded that the floor move at once after a stall of over a day, which is the bug. Each now lets the earlier votes lapse first, and asserts what it did before:
 `the_floor_passes_a_tick_a_day_and_40_minutes_after_its_votes_have_lapsed`, `it_is_not_done_and_frees_nothing_until_every_page_is_read_or_below_the_floor` and `a_pruned_chunk_is_not_served_from_the_cache`.
+
+## With proven stages
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| `thirds/stages.rs`, `thirds/lagging.rs`, `crowds.rs`, `denials.rs`, the fuzzer's and the gateway's scripted validators | They gave statuses, and now give proofs. | The same lies come as old proofs, or as another place in a current one. `backed` and `saved` are no longer among the truths, since the library does not say them. |
+| `liars_alone_do_not_hold_a_stage_back_when_few_others_answer` | It expected "try again". | It demands the true stage. |
+| `a_stage_is_asked_for_from_a_height…`, `a_status_that_is_longer…` | Deleted with the survey. | `a_current_stage_takes_one_request_among_600`, and `liars_park_little_in_a_client` for proofs. |
+| `no_dropped_block_is_ever_said…`, and bug 123's expected failure | They tested the cap on dropped blocks. | `machine/places.rs` drops more than the cap, and proves each answer. |
+| `a_chunk_that_outlasts_a_skipped_ruling…`, `a_holder_that_skipped_a_ruling_misleads_no_peer` | They expected `no-record`. | They demand `expired`, which is true and says more. Neither may be `received`. |
+| `a_saved_block_is_served_although_its_stage_is_not_known` | It expected "try again". | Renamed. It demands the bundle as before, and the true stage. |
+| `held/tests.rs` | Its made-up final blocks began at number 0. | They begin at 1, as true ones do. |
+
+## With the horizon
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| Five tests in `old_proofs.rs` and `forgotten.rs` that paused for 52 hours | A ruling now ages from the clock's next step. | The 52 hours come as 2 and 50. Where the chunk outlived its ruling in that stall, a liar now brings it back. |
+| `new_disks_remember_which_proofs_are_over…`, `repair_is_not_done_while_a_proof_is_missing`, and two in `forgotten.rs` | They dropped or forged `Expired`, which is gone. | The first drops the tip's proof instead. The others keep their checks, but for "not done" while `Expired` was dropped. |
+| `proofs_are_over_only_on_the_word_of_a_third_and_one`, and three tests of pruning's notes in `coverage.rs` | Deleted with those mechanisms. | `proofs_are_over_only_once_the_clock_has_left_them_a_whole_life_behind`. |
+| `store/runs.rs`, `ages_and_runs_are_as_pinned`, `a_deadline_that_damage_made_up…` | Deleted with the running time. | No deadline depends on a disk's own clock. The simulator's tests of old and mixed disks in `running_time.rs` stay. One no longer demands that verdicts fill two segments before it removes the last. |
+| `proofs_that_are_lost_with_the_archives_bounds_are_restored` | It kept the segment with the saved marks, and none are saved now. | The proofs' segment goes even if it is the only one. |
+| `the_evidence_against_an_accuser_outlasts…` | It took a failed read by id to show that the ruling was over. An old tip is now read like any other block. | For a tip it asks the horizon. The evidence is checked as before. |

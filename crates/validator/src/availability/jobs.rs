@@ -46,7 +46,7 @@ impl JobRunner {
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
                 // Nothing is pruned during a stall, so a long one must bring nothing new.
-                let is_stalled = shared.freshness.still_ms() > relay_lag_ms(params);
+                let is_stalled = lead_ms.max(shared.freshness.still_ms()) > relay_lag_ms(params);
                 let held = match new {
                     _ if is_stalled && self.handle.state().height() > 0 => None,
                     Some(new) => {

@@ -317,21 +317,24 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
     .unwrap();
 }
 
-/// Chunks go only as the relay chain's clock moves, so while that stands they outlive their block's proof.
+/// Chunks get another life whenever their store loses its bounds, and so outlive their block's proof.
 #[test]
 fn a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back() {
-    simulate(&Setup { period_heights: 10_000, ..Setup::new(27, 4) }, async |world| {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(27, 4) }, async |world| {
         let (parent, tip) = (world.finalize_one(0).await, world.finalize_one(0).await);
         world.run_heights(5).await;
-        world.net().surrender(|packet| match decode(&packet.bytes) {
-            Ok(Message::Attest(_)) if packet.lane == Lane::Duty => Fate::Lose,
-            _ => Fate::Deliver,
-        });
-        for (hours, proof_status) in [(26, 200), (26, 410)] {
-            world.machines.iter().for_each(Machine::pause);
-            world.skip(hours * HOUR_MS).await;
-            world.machines.iter().for_each(Machine::resume);
-            world.run_for(120_000).await;
+        for proof_status in [200, 410] {
+            for _ in 0..2 {
+                for machine in &mut world.machines {
+                    machine.kill();
+                    commonware_runtime::Storage::remove(&machine.disk, "chunks-bounds", None)
+                        .await
+                        .unwrap();
+                    machine.start();
+                }
+                world.expect_health(120_000).await;
+                world.age(13 * HOUR_MS).await;
+            }
             for (truth, proof_status) in [(&parent, proof_status), (&tip, 200)] {
                 let proof = format!("/v1/blocks/{}/proof", truth.id());
                 assert_eq!(get(world, &proof).await, Some(proof_status));

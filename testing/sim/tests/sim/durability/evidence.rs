@@ -33,7 +33,9 @@ async fn replace_disks(world: &mut World) {
 
 async fn outlasts_proofs_and_disks(world: &mut World, truth: &Truth) {
     proofs::grow_old(world, 52).await;
-    assert!(world.handle(3).unwrap().block(truth.id()).await.is_err(), "its ruling is over");
+    let (handle, header) = (world.handle(3).unwrap(), &truth.header.body);
+    let is_an_old_tip = handle.state().horizon().finalized(&header.chain) == header.number;
+    assert!(is_an_old_tip || handle.block(truth.id()).await.is_err(), "its ruling is over");
     expect_evidence(world, 3).await;
     replace_disks(world).await;
     expect_evidence(world, 3).await;

@@ -57,8 +57,6 @@ fn bounds_that_outlast_their_stores_age_nothing() {
         for folder in ["chunks", "verdicts"] {
             let mut names = machine.disk.scan(folder).await.unwrap();
             names.sort();
-            // The verdicts are the ones whose deadlines go by the running time.
-            assert!(names.len() > 1 || folder == "chunks", "a segment before the hole is to stay");
             machine.disk.remove(folder, names.last().map(Vec::as_slice)).await.unwrap();
         }
     });
