@@ -590,3 +590,4 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 | `store/runs.rs`, `ages_and_runs_are_as_pinned`, `a_deadline_that_damage_made_up…` | Deleted with the running time. | No deadline depends on a disk's own clock. The simulator's tests of old and mixed disks in `running_time.rs` stay. One no longer demands that verdicts fill two segments before it removes the last. |
 | `proofs_that_are_lost_with_the_archives_bounds_are_restored` | It kept the segment with the saved marks, and none are saved now. | The proofs' segment goes even if it is the only one. |
 | `the_evidence_against_an_accuser_outlasts…` | It took a failed read by id to show that the ruling was over. An old tip is now read like any other block. | For a tip it asks the horizon. The evidence is checked as before. |
+| `a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back` | It stopped the clock to keep the chunks, which now keeps the proofs too. | The chunks get new lives by the loss of their bounds. The hours and the checks are the same. |

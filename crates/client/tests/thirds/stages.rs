@@ -65,7 +65,7 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                 })
             };
             let asked = AtomicUsize::new(0);
-            let first_lies = move |query: &str| match asked.fetch_add(1, Relaxed) % 3 {
+            let first_lies = move |query: &str| match asked.fetch_add(1, Relaxed) % 2 {
                 0 => lie(query),
                 _ => Some(proof(query, truth)),
             };

@@ -203,6 +203,7 @@ fn a_new_disk_in_a_large_network_under_load() {
         }
         let is_back = |world: &World| world.handle(VICTIM).is_some_and(|it| it.status().repair.missing < 10);
         world.expect("it has its chunks", 120_000, is_back).await;
+        world.net().release();
         let (restored, (parts, ms)) = (world.handle(VICTIM).unwrap().status().repair.restored, seen.lock().clone());
         let rate = 900 * ms.len() as u64 / (ms[ms.len() * 9 / 10] - ms[0]);
         println!("{restored} chunks took {} from helpers, at {rate} a second, and {parts} parts of bundles", ms.len());
