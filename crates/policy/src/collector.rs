@@ -67,6 +67,10 @@ pub struct Collector {
     has_heard: bool,
     /// The share of those called that is expected to approve.
     answer_rate: f64,
+    /// The middle of the wait for no-shows, and how many had approved by then.
+    halfway: (u64, usize),
+    /// The share of the no-shows that is expected to approve before their replacements could.
+    late_rate: f64,
     /// Everybody is called and they may not suffice, so new assignments are called as they come.
     is_short: bool,
     /// What one fetch and run of the block should take, with no queue.
@@ -91,6 +95,8 @@ impl Collector {
             latest_ms: 0,
             has_heard: false,
             answer_rate: 1.0,
+            halfway: (0, 0),
+            late_rate: 0.0,
             is_short: false,
             check_ms: 0,
             run_ms: 0,
@@ -171,6 +177,9 @@ impl Collector {
         self.ceiling = self.levels.ceiling(config, now_ms.saturating_sub(self.drawn_ms));
         self.put_off(config, now_ms);
         self.advance(config, now_ms);
+        if now_ms <= self.halfway.0 {
+            self.halfway.1 = self.turnout().0;
+        }
         let reason = match self.phase {
             Phase::Replacing { .. } => Reason::NoShows,
             _ => Reason::First,
@@ -193,11 +202,12 @@ impl Collector {
                 (self.call_lowest(self.thresholds.size().div_ceil(100)), Reason::Stalled)
             }
             Phase::Doubting { took_ms } | Phase::Replacing { took_ms } => {
+                self.note_no_shows(config, took_ms, now_ms);
                 self.await_approvals(config, took_ms, now_ms);
                 // These begin only now, and must not be no-shows before they can answer. Half did
                 // answer within `took_ms`, whatever the block is said to cost.
                 self.due_ms = self.due_ms.max(now_ms + self.check_ms.min(took_ms) * 3 / 2);
-                self.note_no_shows();
+                self.halfway.0 = now_ms.midpoint(self.due_ms);
                 (self.call_enough(config, needs), Reason::NoShows)
             }
         }
@@ -252,6 +262,7 @@ impl Collector {
         let are_queued = self.is_patient || took_ms > config.team_ms + self.check_ms;
         self.phase = Phase::Replacing { took_ms };
         self.due_ms = now_ms + wait_ms;
+        self.halfway = (now_ms + wait_ms / 2, self.turnout().0);
         self.latest_ms = now_ms + if are_queued { 2 * took_ms } else { 0 };
     }
 
@@ -283,9 +294,16 @@ impl Collector {
         (count(Standing::Approved), self.counted().count() - count(Standing::Assigned))
     }
 
-    fn note_no_shows(&mut self) {
+    /// On busy machines many are only late, and replacing them would make all of them later still. That
+    /// shows in a first half that took too long, and in approvals that were still coming just now.
+    fn note_no_shows(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
         let (approved, called) = self.turnout();
-        self.answer_rate = (approved as f64 / called.max(1) as f64).max(LEAST_ANSWER_RATE);
+        // Liars could keep up a trickle, so it counts only in the first rounds.
+        let is_busy = took_ms > self.check_ms && now_ms < self.drawn_ms + took_ms * 9 / 4;
+        let recent = if is_busy { approved.saturating_sub(self.halfway.1) } else { 0 };
+        let late = (recent * config.late_approvals).min(called - approved);
+        self.late_rate = late as f64 / (called - approved).max(1) as f64;
+        self.answer_rate = ((approved + late) as f64 / called.max(1) as f64).max(LEAST_ANSWER_RATE);
         for standing in self.checkers.values_mut().filter(|one| **one == Standing::Called) {
             *standing = Standing::NoShow;
         }
@@ -293,7 +311,7 @@ impl Collector {
 
     /// Calls the lowest tickets until a certificate is expected, with some to spare.
     fn call_enough(&mut self, config: &Config, needs: &Needs) -> Vec<ValidatorIndex> {
-        let (mut approved, mut awaited, mut uncalled) = (0, 0, 0);
+        let (mut approved, mut awaited, mut uncalled, mut no_shows) = (0, 0, 0, 0);
         // A machine of half the speed would add more to a long run than the wait for no-shows.
         let is_long =
             self.run_ms >= config.no_show_least_ms && self.answer_rate == 1.0 && !self.is_patient;
@@ -301,9 +319,11 @@ impl Collector {
         let suffice = self.counted().any(|(tranche, standing)| {
             approved += usize::from(standing == Standing::Approved);
             awaited += usize::from(matches!(standing, Standing::Assigned | Standing::Called));
+            no_shows += usize::from(standing == Standing::NoShow);
             uncalled += usize::from(standing == Standing::Assigned);
             let expected = at_least(awaited, self.answer_rate, config.answer_margin);
-            let expected = expected - (awaited * slow_percent / 100) as f64;
+            let expected =
+                expected + no_shows as f64 * self.late_rate - (awaited * slow_percent / 100) as f64;
             approved as f64 + expected >= (needs.at(tranche) + config.spare_checkers) as f64
         });
         self.is_short = !suffice;

@@ -332,3 +332,17 @@ fn a_long_run_does_not_wait_for_the_slowest_tenth_unless_the_collector_is_overlo
     };
     assert_eq!([(1000, false), (100, false), (1000, true)].map(is_certified), [true, false, false]);
 }
+
+/// Checks take 1.4 s in the median, and a sixth of them over 1.8 times that.
+#[test]
+fn checkers_that_are_only_late_on_busy_machines_are_not_all_replaced() {
+    let check_ms = |validator| {
+        let lot = |nth| (Digest::of("z", &(validator, nth)).number() % 1000) as f64 / 1000.0;
+        Some((1400.0 * (0.6 * ((0..12).map(lot).sum::<f64>() - 6.0)).exp()) as u64)
+    };
+    let busy = Network { check_ms, ..Network::healthy() };
+    let (with, config) = (busy.play(), Config { late_approvals: 0, ..Config::default() });
+    let without = Network { config, ..busy }.play();
+    assert!(with.mean_checks * 3 < without.mean_checks * 2, "{with:?} {without:?}");
+    assert!(with.longest_ms < without.longest_ms * 3 / 2, "{with:?} {without:?}");
+}
