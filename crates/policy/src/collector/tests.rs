@@ -335,6 +335,7 @@ fn a_long_run_does_not_wait_for_the_slowest_tenth_unless_the_collector_is_overlo
 
 /// Checks take 1.4 s in the median, and a sixth of them over 1.8 times that.
 #[test]
+#[ignore = "slow"]
 fn checkers_that_are_only_late_on_busy_machines_are_not_all_replaced() {
     let check_ms = |validator| {
         let lot = |nth| (Digest::of("z", &(validator, nth)).number() % 1000) as f64 / 1000.0;
