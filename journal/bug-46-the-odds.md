@@ -42,6 +42,7 @@ Each further liar at the head of the order costs about three times as many tries
 
 The leader of the block that sets a later seed can pick among the few beacons that are waiting. No test shows that.
 
-A disputed block may still exceed the 60 s once in 240 times, if an attack wastes every allowance. That has not been measured by simulation.
+A disputed block may still exceed the 60 s once in 240 times, if an attack wastes every allowance. That counts whole deadlines, which [the hurry](hurried-views.md) now mostly spares.
+It does not shorten a long run that a founder has chosen, since six stalls in eight views bring the whole deadline back.
 
 **Who found it.** The review of commit 5a09828.
