@@ -78,5 +78,4 @@ No start was timed with a full day stored, and no repair among 600. The rate is 
 
 ## What is left
 
-Proofs and verdicts still age by running time, and a new disk still asks its peers which proofs are over. To put that on the relay chain too, each step of the clock would have to remember every chain's tip.
-That would remove about 550 more lines, by a rough count, with the runs and lineages of the store.
+Proofs and verdicts have since moved to the relay chain too: see [a real day](a-real-day.md).

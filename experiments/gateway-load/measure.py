@@ -73,6 +73,7 @@ class Site:
     def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self.lattice, self.seconds, self.stack = os.path.abspath(options.lattice), options.seconds, stack
         self.folder = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.idlers: int = options.idlers
         cores = sorted(os.sched_getaffinity(0))
         if options.apart:
             (self.folder / "net").symlink_to(stack.enter_context(tempfile.TemporaryDirectory(dir=options.apart)))
@@ -150,7 +151,7 @@ class Site:
         print(json.dumps({"current": {"post_ms": spread_ms(posts), "tip_ms": spread_ms(reads)}}), flush=True)
 
     def idle(self) -> None:
-        gateways = [self.gateway() for _ in range(10)]
+        gateways = [self.gateway() for _ in range(self.idlers)]
         for _, port in gateways:
             insist(port, "/readyz")
         time.sleep(5)
@@ -182,6 +183,7 @@ def main() -> None:
     parser.add_argument("--lattice", default="target/release/lattice")
     parser.add_argument("--validators", type=int, default=16)
     parser.add_argument("--seconds", type=int, default=15)
+    parser.add_argument("--idlers", type=int, default=10, help="gateways for the figure `idle`")
     parser.add_argument("--apart", metavar="DIR", help="keep the validators' data there, and them off two cores")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:

@@ -166,6 +166,11 @@ impl Index {
         self.segments.add(number, source, self.keys.bytes());
     }
 
+    /// Speeds up the [applying](Self::apply) of these keys' records.
+    pub fn expect<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.tables[0].warm(keys);
+    }
+
     /// Takes in the next record of the newest segment. Returns whether its key is present now.
     pub fn apply(&mut self, offset: u32, header: &Header) -> bool {
         let rank = self.segments.len() - 1;

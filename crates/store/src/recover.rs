@@ -16,6 +16,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
+/// Records that the index is told of before they are applied.
+const AHEAD: usize = 128;
 /// A longer index file is read only this far, in case damage made it so long.
 const MOST_INDEX_BYTES: u64 = 256 << 20;
 
@@ -149,7 +151,13 @@ impl Replay {
             self.check_link(number, Link(first.header.synced));
             self.last_used = Some(number);
         }
-        for RecoveredRecord { offset, header, is_sound } in &contents.records {
+        for (nth, RecoveredRecord { offset, header, is_sound }) in
+            contents.records.iter().enumerate()
+        {
+            if nth.is_multiple_of(AHEAD) {
+                self.index
+                    .expect(contents.records[nth..].iter().take(AHEAD).map(|it| &it.header.key));
+            }
             self.index.apply(*offset, header);
             self.index.extensions.note(header);
             if !is_sound {

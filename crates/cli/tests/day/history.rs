@@ -8,15 +8,15 @@ use bytes::Bytes;
 use commonware_runtime::{Runner as _, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
 use lattice_protocol::{
-    Attestation, BlockId, Digest, Head, Limits, Params, Registration, Seed, SigningKey, Tip,
-    ValidatorSet, encode,
+    Attestation, BlockId, Digest, FinalityCertificate, Head, Limits, Params, Registration, Seed,
+    SigningKey, Tip, ValidatorSet, encode,
     format::{self, Format},
 };
 use lattice_relay::{
     State,
     testing::{Net, chain, rules},
 };
-use lattice_store::{Config, Key, Keys, SegmentStore};
+use lattice_store::{Config, Key, Keys, Register, SegmentStore};
 use lattice_validator::{ArchiveKeys, wire::Series};
 use std::{fs, path::Path, sync::Arc};
 
@@ -111,6 +111,25 @@ fn fill(
     });
 }
 
+/// Writes the record of votes. A validator would else take its own signature on the state for a forgotten one.
+fn remember_voting(data: &Path, seal: &FinalityCertificate) {
+    let (view, settings) =
+        (seal.headers[0].view, runtime::Config::new().with_storage_directory(data));
+    // As the engine encodes it, after its tag.
+    let certificate = [&[2], &seal.finalization.0[..]].concat();
+    let record = encode(&(Some(view + 1), view, Some(certificate), 0_u32));
+    runtime::Runner::new(settings).start(async |context| {
+        let (name, version) = ("log-record".into(), format::VOTE_RECORD.version);
+        let config = Config { name, version, segment_bytes: 512 << 10, segment_ms: u64::MAX };
+        Register::open(context.child("day"), config)
+            .await
+            .unwrap()
+            .write(record.into())
+            .await
+            .unwrap();
+    });
+}
+
 /// The sealed segments are shared, to spare the disk.
 fn share(from: &Path, to: &Path, name: &str) {
     for folder in [name.to_owned(), format!("{name}-bounds")] {
@@ -146,7 +165,9 @@ pub fn write(network: &Network, net: &mut Net, daily: u64) {
             )
         };
         fill(data, "archive", format::RULINGS, blocks.iter().enumerate().map(proof));
-        let snapshot = encode(&(net.seal_state(net.state.root(), height), &net.state));
+        let seal = net.seal_state(net.state.root(), height);
+        remember_voting(data, &seal);
+        let snapshot = encode(&(seal, &net.state));
         fill(
             data,
             "log-snapshots",

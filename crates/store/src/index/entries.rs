@@ -19,6 +19,10 @@ pub struct Column {
     bytes: Vec<u8>,
 }
 
+fn width_of(distance: i64) -> usize {
+    (65 - (distance ^ distance >> 63).leading_zeros()).div_ceil(8) as usize
+}
+
 impl Column {
     pub fn get(&self, nth: usize) -> u64 {
         let (sign, rest) =
@@ -30,7 +34,7 @@ impl Column {
 
     pub fn set(&mut self, nth: usize, value: u64) {
         let distance = value.wrapping_sub(self.base) as i64;
-        let width = (65 - (distance ^ distance >> 63).leading_zeros()).div_ceil(8) as usize;
+        let width = width_of(distance);
         if width > self.width {
             let mut wider = Vec::with_capacity(self.len() * width);
             for nth in 0..self.len() {
@@ -50,8 +54,11 @@ impl Column {
         if nth == 0 {
             (self.base, self.width) = (value, 1);
         }
-        self.bytes.resize((nth + 1) * self.width, 0);
-        self.set(nth, value);
+        self.bytes.extend(value.wrapping_sub(self.base).to_le_bytes());
+        self.bytes.truncate((nth + 1) * self.width);
+        if width_of(value.wrapping_sub(self.base) as i64) > self.width {
+            self.set(nth, value);
+        }
     }
 }
 

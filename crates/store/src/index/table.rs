@@ -57,12 +57,22 @@ pub(super) struct Table {
 }
 
 impl Table {
-    /// With its shard, which goes by bits that a table does not use.
+    /// With its shard, which goes by bits that a table does not use. Parts that differ only in their lowest
+    /// four bits lie together, so that numbers in a row wait for memory once.
     fn hash(&self, part: &[u8]) -> (u64, usize) {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(part);
-        let hash = hasher.finish();
+        let (first, rest) = part.split_first_chunk().expect("a half at least");
+        let (first, mut hasher) = (u64::from_le_bytes(*first), self.hasher.build_hasher());
+        hasher.write_u64(first >> 4);
+        hasher.write(rest);
+        let hash = hasher.finish() ^ first << 60;
         (hash, (hash >> 40) as usize % SHARDS)
+    }
+
+    /// Brings these keys' places into the cache. Their waits for memory overlap, as those of inserts would not.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        for (hash, shard) in Vec::from_iter(keys.map(|key| self.hash(self.part(key)))) {
+            std::hint::black_box(self.shards[shard].iter_hash(hash));
+        }
     }
 
     pub fn part<'a>(&self, key: &'a [u8]) -> &'a [u8] {

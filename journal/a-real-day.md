@@ -1,0 +1,37 @@
+---
+summary: "Proofs age by the relay chain's horizon, and the store's index is packed so that a day of it fits in memory."
+---
+
+# A real day
+
+## The horizon
+
+Proofs and verdicts aged by each store's running time, so a new disk asked all its peers which were over (`AskExpired`).
+Now the relay chain's horizon says so. The broadcast, the running time and the store's runs are gone.
+
+## The index
+
+A day of the brief's load is 6.2 million chunks and 12.2 million proofs. A validator should hold it in under 1 GB.
+
+| Option | Verdict |
+|---|---|
+| An index on disk, such as `fjall` | No. Stages are looked up synchronously, and the simulated disk could not test it |
+| Fingerprints in place of keys | No. A damaged record could not be named, so not fetched again |
+| One record for each ruling, found by either of two keys; packed columns; 256 shards | Chosen |
+
+The first version took over 13 s of CPU to open, 44% of it in cache misses of the tables.
+Recovery now touches each key's slot a few records ahead.
+
+## Measured
+
+The day is `crates/cli/tests/day`. The new disk is the simulation `a_new_disk_in_a_large_network_under_load`. Both are in the long tier.
+
+- A validator holds 760 to 776 MB after opening a day.
+- A new disk among 100, simulated under the brief's load, in one run: it took 401 chunks to store 382, at 90 blocks a second (a day in 30 minutes needs 80).
+  Blocks waited 2.5 to 3.0 s before, and 2.0 to 3.0 s meanwhile.
+
+## What is left
+
+- The day test has not yet passed: the start within 10 s, `chunks_missing` within 90 s, flat waits and pruning are not shown.
+- Not measured: a new disk among 600, 1,000 readers and 300 idle gateways (`experiments/gateway-load`).
+- A current read waits through stalled leaders for about 12 s. No test covers that.
