@@ -10,6 +10,16 @@ summary: "The drill `dispute-flood` misses its p99 of 30 s."
 
 **The cause is not known, and no fix was tried.** From acceptance the p99 was at least 25.8 s, so part of the wait was spent being refused. The drill was not played on an older commit on that machine, so it is not known whether a fix made it slower.
 
+**Since the one credit** it has been played only cut short, on 32 quiet EPYC cores: 72 s, with the attack from 6 s, so that nearly all blocks meet the flood. Each row is one run, and both keep the limits.
+The bug stays open until the whole drill has passed three times.
+
+| | p50, p99, longest (s) | entries of votes signed | longest gap between relay blocks (s) |
+|---|---|---|---|
+| 1496c9eb | 15.5, 22.4, 22.8 | 27,776 | 3.3 |
+| votes for valid blocks are signed once in three block times | 12.2, 19.1, 19.6 | 12,109 | 2.0 |
+
+The second row also has [the changes to workers](one-run.md#smaller-changes), which should not touch runs this short.
+
 **The test.** Only `lattice drill scenarios/dispute-flood.toml` shows it. That needs 32 cores, and CI does not play it.
 
 **Who found it.** [The drills after the last fixes](../experiments/final-runs/README.md).

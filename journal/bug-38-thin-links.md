@@ -122,3 +122,15 @@ Backers then count as overloaded, and hold the large chains to one or two blocks
 
 It was then played once on 8cf63c0, with the whole machine quiet. It kept the 60 s, with a longest wait of 53.7 s, and 32.5 s from acceptance against 35. **It failed its p99, with 52.2 s against 50.**
 It used 12.5 cores on average, so the runs on 12 were short of CPU. The worst blocks spent 47 s before they were saved.
+
+### Under the one credit
+
+These are whole runs on 32 quiet EPYC cores, one of each. **Both failed,** on the 35 s from acceptance. Each was its commit's first run on a fresh machine.
+
+| code | p99 | longest | from acceptance | cores |
+|---|---|---|---|---|
+| f7fdc9d7 | 46.1 | 54.3 | 37.5 | 18.2 |
+| 34349e32 | 48.9 | 54.7 | 48.8 | 17.5 |
+| simulated, on 1496c9eb | 25.2 | 30.0 | 23.8 | |
+
+The slowest blocks took about 40 s to be saved. Fetches gave up on late holders about 11,000 times in 18,000 checks, so needless copies probably fill the links. No fix was tried.

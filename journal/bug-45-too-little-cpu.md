@@ -97,6 +97,18 @@ The three chains with the largest blocks take longest to check and so rest longe
 
 ## `second-crash`
 
+**Under the one credit it still fails.** These runs on 32 quiet EPYC cores were cut to 72 s. Each row is one run. The quorum is back at 56 s, and the times are those of the blocks that were due by then.
+
+| code | recovery (s) | the last is saved at | nine in ten are final at | refusals for the pace |
+|---|---|---|---|---|
+| 1496c9eb | 16.4 | 68.8 | 70.0 | 2,428 |
+| with [the changes to workers](one-run.md#smaller-changes) | 16.7 | 67.5 | 68.0 | 1,903 |
+| f7fdc9d7 | 19.3 | 73.9 | 69.9 | 2,633 |
+| 34349e32, which cuts no credit for 10 s after an outage | 17.6 | 61.4 | 70.8 | 623 |
+
+We guessed that the refusals made the tail. The backlog is now saved within 6 s, but it waits for its checks instead, so no gain in the recovery is shown.
+No relay block came between the two crashes. We estimate that the backlog, the new blocks and the restarts need 10 s of all 32 cores.
+
 On 8cf63c0 it was played once as it stands, on 32 quiet cores. It kept the 60 s, with a longest wait of 39.0 s. **It failed its recovery, with 13.0 s against 10.** The rest of this section is older.
 
 The scenario needs 32 cores. We played it twice on the 12 slow cores of the second attempt, which cannot carry its load, and tried no further fix. Both runs failed, and broke the 60 s.
