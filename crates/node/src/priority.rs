@@ -13,13 +13,20 @@ const CROWD: usize = 2;
 const THRONG: usize = 8;
 /// Much longer, and producers would take their backers for overdue.
 const MOST_BATCH_MS: u64 = 400;
+/// Within one host slow start costs nothing. All validators must cut their parcels alike.
+const LOCAL_PARCEL_CHUNKS: usize = 10;
 
 pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattice_policy::Config {
-    let is_thronged = at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores();
-    let batch_ms = u64::from(validator_set.params().block_time_ms) / 2;
+    let neighbours = at_my_host(&addresses(validator_set), me.into());
+    if neighbours < THRONG * cores() {
+        return Default::default();
+    }
+    let is_on_one_host = neighbours == validator_set.thresholds().size();
     lattice_policy::Config {
-        chunk_batch_ms: if is_thronged { batch_ms.min(MOST_BATCH_MS) } else { 0 },
-        shares_a_thread: is_thronged,
+        chunk_batch_ms: MOST_BATCH_MS.min(u64::from(validator_set.params().block_time_ms) / 2),
+        shares_a_thread: true,
+        spares_rest: true,
+        least_parcel_chunks: if is_on_one_host { LOCAL_PARCEL_CHUNKS } else { 1 },
         ..Default::default()
     }
 }

@@ -255,3 +255,18 @@ fn votes_that_trickle_in_put_a_repeat_off_only_so_far() {
     });
     assert_eq!(stuck_at, Some(6));
 }
+
+#[test]
+fn where_holders_write_in_batches_a_certificate_waits_one_batch_for_the_last_votes() {
+    for (voters, ms) in [(VALIDATORS, 0), (VALIDATORS - 1, 400)] {
+        let mut h = Harness::new(VALIDATORS);
+        h.facts().policy =
+            lattice_policy::Config { chunk_batch_ms: 400, ..Default::default() }.into();
+        let (mut distribution, block) = start(&mut h, [0, 1, 2]);
+        vote(&mut h, &mut distribution, &block, &Vec::from_iter(0..25));
+        assert!(h.jobs().is_empty());
+        vote(&mut h, &mut distribution, &block, &Vec::from_iter(25..voters));
+        sent_after(&mut h, &mut distribution, ms);
+        assert!(matches!(h.jobs()[..], [Job::Availability(AvailabilityJob::Certify(..))]));
+    }
+}
