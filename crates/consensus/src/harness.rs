@@ -52,11 +52,19 @@ pub fn bystander(rotation: &Rotation) -> ValidatorIndex {
 }
 
 pub fn run(me: fn(&Rotation) -> ValidatorIndex, test: impl AsyncFnOnce(Arc<Shared>, &Peers)) {
+    run_with(Default::default(), me, test);
+}
+
+pub fn run_with(
+    policy: lattice_policy::Config,
+    me: fn(&Rotation) -> ValidatorIndex,
+    test: impl AsyncFnOnce(Arc<Shared>, &Peers),
+) {
     deterministic::Runner::default().start(|context| async move {
         let set = Net::at_genesis(100, 0, Params::default()).validator_set;
         let (me, peers) = (me(&Rotation::new(&set)), Arc::<Peers>::default());
         let archive = Archive::open(context.child("archive"), &set).await.unwrap();
-        let (policy, workers) = (Arc::default(), Arc::new(Inline));
+        let (policy, workers) = (Arc::new(policy), Arc::new(Inline));
         let shared = Shared::new(&context, set, policy, me, peers.clone(), workers, archive);
         shared.schedule.lock().enter(VIEW);
         test(Arc::new(shared), &peers).await;

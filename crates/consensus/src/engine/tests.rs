@@ -175,3 +175,21 @@ fn a_coming_leader_tells_everybody_of_the_notarization_of_a_skipped_view() {
         assert!(matches!(&sends[1], (To::Others, EngineMessage::Certificate(it)) if *it == secret));
     });
 }
+
+#[test]
+fn in_a_small_network_votes_go_to_all_and_only_repeats_make_a_bystander_tell_everybody() {
+    for again in [false, true] {
+        let policy = lattice_policy::Config { direct_votes: 100, ..Default::default() };
+        crate::harness::run_with(policy, bystander, async |shared, _| {
+            let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+            let about = about(1, Kind::Notarize);
+            assert!(matches!(router.vote(&schedule, about, SIGNED, 0)[..], [(To::Others, _)]));
+            let about = About { view: VIEW, ..about };
+            (0..67).for_each(|from| drop(router.heard(&schedule, from, about, again)));
+            assert_eq!(
+                router.certificate(&schedule, about, SIGNED, NO_ECHO).len(),
+                usize::from(again)
+            );
+        });
+    }
+}
