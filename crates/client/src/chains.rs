@@ -30,7 +30,8 @@ impl Client {
     /// unless the client is [polling](Self::polling). Its backers are the word of a few, if they agree.
     pub async fn certain_chain(&self, name: &ChainName) -> Result<ChainInfo, Error> {
         let group = async { Ok(self.ask_group(name).await.unwrap_or_default()) };
-        let (proven, (backers, spare_backers)) = tokio::try_join!(self.proven_chain(name), group)?;
+        let (proven, (backers, spare_backers, _)) =
+            tokio::try_join!(self.proven_chain(name), group)?;
         Ok(ChainInfo { backers, spare_backers, ..proven.info })
     }
 

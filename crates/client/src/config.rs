@@ -92,6 +92,11 @@ impl Config {
         bundle_bytes > 4 * self.unasked_bytes && round_trip >= Duration::from_millis(20)
     }
 
+    /// How many connections to each backer a chain keeps warm. A hand-in holds one for about 0.7 s.
+    pub fn warm_lanes(&self, interval_ms: u32) -> usize {
+        700_u32.div_ceil(interval_ms.max(100)) as usize
+    }
+
     /// How long a validator may stay silent before another is asked in its place.
     pub fn silence_ms(&self, round_trip_ms: u64) -> u64 {
         (round_trip_ms * 4).clamp(self.first_pause_ms, self.longest_pause_ms)

@@ -85,22 +85,23 @@ impl Client {
     }
 
     /// A false group costs only time, and is replaced when its members fail, so a few will do. They
-    /// are drawn anew each time.
+    /// are drawn anew each time. The chain's interval comes with its group and spares.
     pub(crate) async fn ask_group(
         &self,
         chain: &ChainName,
-    ) -> Result<(Vec<ValidatorIndex>, Vec<ValidatorIndex>), Error> {
+    ) -> Result<(Vec<ValidatorIndex>, Vec<ValidatorIndex>, u32), Error> {
         let ask = |at| async move {
             let info = self.polling().chain_at(at, chain).await?;
-            Ok((info.backers, info.spare_backers))
+            Ok((info.backers, info.spare_backers, info.interval_ms))
         };
         self.agreed(self.witnesses(), ask).await
     }
 
     pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
-        let (members, spares) = self.ask_group(chain).await?;
+        let (members, spares, interval_ms) = self.ask_group(chain).await?;
         self.with_group(chain, |group| {
             (group.members, group.spares, group.fetched) = (members, spares, Some(Instant::now()));
+            group.warm.more_lanes = self.0.config.warm_lanes(interval_ms) - 1;
         });
         Ok(())
     }

@@ -49,10 +49,10 @@ impl Client {
         let team = backers.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         let signed = hex::encode(encode(header));
         let pass = pass.map(|pass| hex::encode(encode(&pass))).unwrap_or_default();
-        let take_ahead = || self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
+        let (lane, ahead) = self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
         let mut is_warm = false;
         let attempt = async {
-            if let Some(Ahead { block, mut answer, .. }) = take_ahead() {
+            if let Some(Ahead { block, mut answer, .. }) = ahead {
                 // `block` lives until the outcome, or the connection would cool during the check.
                 let line = format!("{team} {signed} {pass}\n");
                 let _ = block.try_send([line.into(), bundle.clone()]);
@@ -86,8 +86,8 @@ impl Client {
             failed => failed,
         };
         match outcome {
-            Ok(_) => self.with_warm(chain, |warm| warm.saved(to, is_warm)),
-            Err(_) => drop(take_ahead()),
+            Ok(_) => self.with_warm(chain, |warm| warm.saved(to, lane, is_warm)),
+            Err(_) => self.with_warm(chain, |warm| warm.failed(to, config.warm_rest_time)),
         }
         outcome
     }

@@ -32,6 +32,8 @@ use tokio::{
 static PADDING: [u8; 8 << 10] = [0; _];
 /// Enough for a connection to get back into its pool.
 const RETURN_TIME: Duration = Duration::from_millis(20);
+/// Padding that a socket has taken needs some round trips more. A fast chain's next block would be behind it.
+const PADDING_TIME: Duration = Duration::from_millis(1500);
 
 /// The line that names a block, and its bundle. No padding may come between them.
 type Block = [Bytes; 2];
@@ -51,19 +53,27 @@ impl Ahead {
     }
 }
 
-struct Backer {
+/// One connection's requests, each after the last.
+struct Lane {
     ahead: Option<Ahead>,
-    /// When it was last among the first backers.
-    wanted: Instant,
     /// The earliest time for its next request.
     next: Instant,
     needs_padding: bool,
+}
+
+struct Backer {
+    lanes: Vec<Lane>,
+    /// When it became one of the first backers, and when it last was one.
+    since: Instant,
+    wanted: Instant,
 }
 
 /// One chain's warm connections.
 #[derive(Default)]
 pub(crate) struct Warm {
     bundle_bytes: usize,
+    /// Beyond the first, to each backer.
+    pub more_lanes: usize,
     /// There is a task for the chain while this is set.
     until: Option<Instant>,
     backers: BTreeMap<ValidatorIndex, Backer>,
@@ -71,22 +81,34 @@ pub(crate) struct Warm {
 
 impl Warm {
     pub fn is_ready(&self, backer: ValidatorIndex) -> bool {
-        let ahead = self.backers.get(&backer).and_then(|backer| backer.ahead.as_ref());
-        ahead.is_some_and(|ahead| ahead.unsent.load(Relaxed) == 0)
+        self.backers.get(&backer).is_some_and(|backer| {
+            let mut open = backer.lanes.iter().filter_map(|lane| lane.ahead.as_ref());
+            open.any(|ahead| ahead.unsent.load(Relaxed) == 0)
+                && (self.more_lanes == 0 || backer.since.elapsed() >= PADDING_TIME)
+        })
     }
 
-    /// Gives the backer's open request, if any, and begins no other for `rest`.
-    pub fn take(&mut self, backer: ValidatorIndex, rest: Duration) -> Option<Ahead> {
-        let backer = self.backers.get_mut(&backer)?;
-        backer.next = Instant::now() + rest;
-        backer.ahead.take_if(Ahead::has_ended);
-        backer.ahead.take()
+    /// Gives a lane to the backer with its open request, if any. That lane begins no other for `rest`.
+    pub fn take(&mut self, backer: ValidatorIndex, rest: Duration) -> (usize, Option<Ahead>) {
+        let Some(Backer { lanes, .. }) = self.backers.get_mut(&backer) else { return (0, None) };
+        lanes.iter_mut().for_each(|lane| drop(lane.ahead.take_if(Ahead::has_ended)));
+        let place = lanes.iter().position(|lane| lane.ahead.is_some()).unwrap_or(0);
+        lanes[place].next = Instant::now() + rest;
+        (place, lanes[place].ahead.take().inspect(|ahead| ahead.unsent.store(0, Relaxed)))
     }
 
     /// A connection that was kept warm to the end of its hand-in needs no padding for the next.
-    pub fn saved(&mut self, backer: ValidatorIndex, is_warm: bool) {
-        let Some(backer) = self.backers.get_mut(&backer) else { return };
-        (backer.next, backer.needs_padding) = (Instant::now() + RETURN_TIME, !is_warm);
+    pub fn saved(&mut self, backer: ValidatorIndex, place: usize, is_warm: bool) {
+        let lane = self.backers.get_mut(&backer).and_then(|backer| backer.lanes.get_mut(place));
+        if let Some(lane) = lane {
+            (lane.next, lane.needs_padding) = (Instant::now() + RETURN_TIME, !is_warm);
+        }
+    }
+
+    pub fn failed(&mut self, backer: ValidatorIndex, rest: Duration) {
+        for lane in self.backers.get_mut(&backer).into_iter().flat_map(|it| &mut it.lanes) {
+            (lane.ahead, lane.next) = (None, Instant::now() + rest);
+        }
     }
 }
 
@@ -114,28 +136,38 @@ impl Client {
                 return false;
             }
             for &index in group.iter().take(count) {
-                let new = Backer { ahead: None, wanted: now, next: now, needs_padding: true };
+                let new = Backer { lanes: Vec::new(), since: now, wanted: now };
                 let backer = warm.backers.entry(index).or_insert(new);
+                let cold = || Lane { ahead: None, next: now, needs_padding: true };
+                backer.lanes.resize_with(1 + warm.more_lanes, cold);
                 backer.wanted = now;
-                if backer.ahead.take_if(Ahead::has_ended).is_some() {
-                    backer.next = now + config.warm_rest_time;
-                } else if backer.ahead.is_none() && backer.next <= now {
-                    let is_cold = std::mem::replace(&mut backer.needs_padding, true);
-                    let padding = if is_cold { warm.bundle_bytes } else { 0 };
-                    backer.ahead = Some(self.begin_ahead(index, padding));
-                }
             }
             // The last group serves while the next is being padded.
             warm.backers.retain(|_, backer| now < backer.wanted + config.warm_overlap_time);
+            let is_fast = warm.more_lanes > 0;
+            let serving = warm.backers.iter_mut().filter(|(_, it)| is_fast || it.wanted == now);
+            for (&index, backer) in serving {
+                for lane in &mut backer.lanes {
+                    if lane.ahead.take_if(Ahead::has_ended).is_some() {
+                        lane.next = now + config.warm_rest_time;
+                    } else if lane.ahead.is_none() && lane.next <= now {
+                        let is_cold = std::mem::replace(&mut lane.needs_padding, true);
+                        let padding = if is_cold { warm.bundle_bytes } else { 0 };
+                        lane.ahead = Some(self.begin_ahead(index, padding, is_fast));
+                    }
+                }
+            }
             true
         })
     }
 
-    fn begin_ahead(&self, to: ValidatorIndex, padding_bytes: usize) -> Ahead {
+    /// A chain that `is_fast` always has a hand-in under way, so its padding cannot wait for a pause.
+    fn begin_ahead(&self, to: ValidatorIndex, padding_bytes: usize, is_fast: bool) -> Ahead {
         let (block, receiver) = channel(1);
         let unsent = Arc::new(AtomicUsize::new(padding_bytes.div_ceil(PADDING.len())));
         let (hand_ins, gap) = (Arc::downgrade(&self.0.hand_ins), self.0.config.warm_gap);
-        let body = body(receiver, unsent.clone(), hand_ins, gap);
+        let may_pad = move || is_fast || hand_ins.strong_count() == 1;
+        let body = body(receiver, unsent.clone(), may_pad, gap);
         let request = self.request(Method::POST, to, "/v1/hand-in/ahead").body(body);
         let (request, pool) = (request.timeout(AHEAD_TIME), self.0.uploads.clone());
         let probe = self.request(Method::GET, to, "/healthz").timeout(self.0.config.request_time);
@@ -174,17 +206,17 @@ async fn tend(shared: Weak<Shared>, chain: ChainName) {
     }
 }
 
-/// The block when it comes, and otherwise a byte after each `gap`. Padding goes only while the client
-/// has no hand-in under way, on this connection or any other.
+/// The block when it comes, and otherwise a byte after each `gap`. Padding goes first, if it may.
 fn body(
     block: Receiver<Block>,
     unsent: Arc<AtomicUsize>,
-    hand_ins: Weak<()>,
+    may_pad: impl Fn() -> bool + Send + 'static,
     gap: Duration,
 ) -> Body {
     let next = move |mut block: Receiver<Block>| {
-        let pads = hand_ins.strong_count() == 1 && !block.is_closed() && unsent.load(Relaxed) > 0;
-        unsent.fetch_sub(pads.into(), Relaxed);
+        let takes_a_piece =
+            || unsent.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
+        let pads = may_pad() && !block.is_closed() && takes_a_piece();
         async move {
             let pieces = if pads {
                 vec![Bytes::from_static(&PADDING)]

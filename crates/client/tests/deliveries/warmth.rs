@@ -271,3 +271,24 @@ async fn a_warm_chains_group_is_fetched_without_a_delivery() {
     assert!(timeout(ROUND_TRIP / 2, client.deliver(&draft, |_| ())).await.is_err());
     until(|| backers.seen().iter().any(|seen| seen.is_ahead)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_block_of_a_fast_chain_finds_a_warm_request_although_its_hand_ins_overlap() {
+    let network = Network::new(10, "validators");
+    let (backers, mut info) = (Backers::of(&network), network.info.clone());
+    info.interval_ms = 250;
+    let shared = backers.clone();
+    let client = network.client_told(
+        move || info.clone(),
+        move |request| shared.clone().answer(request, Duration::ZERO, false),
+    );
+    client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
+    let block = async |number: u64| {
+        sleep(Duration::from_millis(2000 + 250 * number)).await;
+        assert!(hand_in(&network, &client, 0).await);
+    };
+    futures::future::join_all((0..12).map(block)).await;
+    let seen = Vec::from_iter(backers.seen().into_iter().filter(|seen| seen.to == 0));
+    assert!(seen.iter().all(|seen| seen.is_ahead), "{seen:?}");
+    assert_eq!(seen.iter().filter(|seen| seen.padding >= BUNDLE_BYTES).count(), 3);
+}

@@ -40,11 +40,11 @@ impl Warm {
         self.backers.lock().get(&backer).is_some_and(|entry| entry.0 == PADDED)
     }
 
-    /// Whether there was a request open for this hand-in.
-    pub fn take(&self, backer: ValidatorIndex) -> bool {
+    /// Whether there was a request open for this hand-in. A chain that `is_fast` has others too.
+    pub fn take(&self, backer: ValidatorIndex, is_fast: bool) -> bool {
         let mut backers = self.backers.lock();
         let open = backers.get_mut(&backer).filter(|entry| matches!(entry.0, Connection::Open(_)));
-        open.map(|entry| entry.0 = Connection::HandingIn).is_some()
+        open.map(|entry| entry.0 = if is_fast { PADDED } else { Connection::HandingIn }).is_some()
     }
 
     pub fn ended(&self, backer: ValidatorIndex, is_saved: bool, was_warm: bool, now_ms: u64) {
@@ -63,6 +63,10 @@ impl Warm {
 impl Producer {
     fn largest_bytes(&self) -> usize {
         self.load.bundle_bytes[1] as usize * self.site.setup.bundle_scale()
+    }
+
+    pub(super) fn is_fast(&self) -> bool {
+        Config::default().warm_lanes(self.load.interval_ms) > 1
     }
 
     pub(super) fn is_worth_warming(&self) -> bool {
@@ -97,7 +101,9 @@ impl Producer {
         let write = |(&backer, (connection, _)): (_, &mut (Connection, _))| match *connection {
             Connection::Resting(_) => None,
             // A socket takes about twice what it has sent, as its window grows.
-            Connection::Open(sent) if sent < self.largest_bytes() && self.is_idle() => {
+            Connection::Open(sent)
+                if sent < self.largest_bytes() && (self.is_idle() || self.is_fast()) =>
+            {
                 let left = self.largest_bytes() - sent;
                 let bytes = (2 * sent).max(FIRST_PADDING_BYTES).min(left);
                 *connection = if bytes == left { PADDED } else { Connection::Open(sent + bytes) };
