@@ -47,6 +47,21 @@ pub(crate) fn wait_in_a_crowd(validator_set: &ValidatorSet, me: ValidatorIndex) 
     wait_among(&addresses(validator_set), me.into());
 }
 
+/// In a throng, memory that is given back and taken again costs a third of all page faults. Each of the
+/// two arenas may then keep up to 32 MiB that is free.
+pub(crate) fn keep_freed_memory(validator_set: &ValidatorSet, me: ValidatorIndex) {
+    if at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores() {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        #[allow(unsafe_code)]
+        // SAFETY: the parameters are only numbers. If a call fails, nothing changes.
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 2);
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
+        }
+    }
+}
+
 fn wait_among(addresses: &[&str], me: usize) {
     if at_my_host(addresses, me) >= CROWD * cores() {
         #[cfg(target_os = "linux")]
