@@ -31,7 +31,9 @@ a third round trip, connections that are always cold, and depots that serve seve
 - **Bundles from 64 to 400 KiB came whole from a backer,** in 2 messages but up to five round trips. From afar they now come as parcels. We took the shorter wait, by argument.
 - **Each chunk keeps its own proof,** which adds an eighth to 512 KiB. One proof for a subtree would save that, but need a second way to prove and to rebuild.
 - **A producer once [steered checkers to liars](fetching.md) by its block's id.** It cannot choose its block's number.
-- **Every block has other depots,** so a checker would need some fifty checks to learn a silent third, where the one order of holders needs two or three. So one time-out turns depots off for 30 s.
+- **Every block has other depots,** so a checker would need some fifty checks to learn a silent third, where the one order of holders needs two or three. So one time-out at first turned depots off for 30 s.
+  Among 150, with a third who withhold, corrupt or delay, parcels then cost 0.05 s of the mean and 0.29 s of the p99 (simulated, 10 s of load). But on a full machine honest depots are late too, and checks went back to the holders
+  just when messages hurt most. So the pause now begins at 1 s and grows fourfold. We did not play that attack again.
 - **A depot that lacks its parcel is not blamed,** since its backer may have lied. It proves what it is sent, so nobody can make it serve a false one.
 
 ## Not built

@@ -96,18 +96,24 @@ impl Threads {
     const CHECK_NICENESS: i32 = 10;
 
     pub fn start(checkers: usize) -> io::Result<Self> {
-        Self::with_niceness(checkers, 0)
+        Self::with_niceness(checkers, 0, 0)
     }
 
     /// Its checks have a low priority, so they cannot starve the relay chain. But any busy
     /// program starves them.
     pub fn start_yielding(checkers: usize) -> io::Result<Self> {
-        Self::with_niceness(checkers, Self::CHECK_NICENESS)
+        Self::with_niceness(checkers, 0, Self::CHECK_NICENESS)
     }
 
-    fn with_niceness(checkers: usize, niceness: i32) -> io::Result<Self> {
+    /// Where hundreds of validators verify one relay block at once, those few who must collect or
+    /// send hundreds of messages would wait behind them. So there prompt work gives way too.
+    pub fn start_in_a_throng(checkers: usize) -> io::Result<Self> {
+        Self::with_niceness(checkers, Self::CHECK_NICENESS / 2, Self::CHECK_NICENESS)
+    }
+
+    fn with_niceness(checkers: usize, prompt_niceness: i32, niceness: i32) -> io::Result<Self> {
         let checkers = checkers.max(1);
-        let prompt = pool("prompt", Self::PROMPT_THREADS, 0)?;
+        let prompt = pool("prompt", Self::PROMPT_THREADS, prompt_niceness)?;
         let check = pool("check", checkers, niceness)?;
         let mut readers = runtime::Builder::new_multi_thread();
         readers.thread_name("read").worker_threads(1).max_blocking_threads(Self::READ_THREADS);

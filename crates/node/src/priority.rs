@@ -16,12 +16,16 @@ const MOST_BATCH_MS: u64 = 400;
 /// Within one host slow start costs nothing. All validators must cut their parcels alike.
 const LOCAL_PARCEL_CHUNKS: usize = 10;
 
+fn is_thronged(validator_set: &ValidatorSet, me: ValidatorIndex) -> bool {
+    at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores()
+}
+
 pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattice_policy::Config {
-    let neighbours = at_my_host(&addresses(validator_set), me.into());
-    if neighbours < THRONG * cores() {
+    if !is_thronged(validator_set, me) {
         return Default::default();
     }
-    let is_on_one_host = neighbours == validator_set.thresholds().size();
+    let is_on_one_host =
+        at_my_host(&addresses(validator_set), me.into()) == validator_set.thresholds().size();
     lattice_policy::Config {
         chunk_batch_ms: MOST_BATCH_MS.min(u64::from(validator_set.params().block_time_ms) / 2),
         shares_a_thread: true,
@@ -35,6 +39,7 @@ pub(crate) fn threads(config: &Config, parts: &Parts) -> std::io::Result<Threads
     let addresses = addresses(&parts.validator_set);
     let checkers = config.checker_count();
     match could_take_all(cores(), checkers, &addresses, parts.me.into()) {
+        _ if is_thronged(&parts.validator_set, parts.me) => Threads::start_in_a_throng(checkers),
         true => Threads::start_yielding(checkers),
         false => Threads::start(checkers),
     }
@@ -50,7 +55,7 @@ pub(crate) fn wait_in_a_crowd(validator_set: &ValidatorSet, me: ValidatorIndex) 
 /// In a throng, memory that is given back and taken again costs a third of all page faults. Each of the
 /// two arenas may then keep up to 32 MiB that is free.
 pub(crate) fn keep_freed_memory(validator_set: &ValidatorSet, me: ValidatorIndex) {
-    if at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores() {
+    if is_thronged(validator_set, me) {
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         #[allow(unsafe_code)]
         // SAFETY: the parameters are only numbers. If a call fails, nothing changes.

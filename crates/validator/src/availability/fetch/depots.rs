@@ -11,10 +11,6 @@ use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_protocol::{Signers, ValidatorIndex};
 use std::collections::BTreeMap;
 
-/// Each block has other depots, so a network with many silent validators would cost every check a
-/// time-out. Holders are asked in one order, which soon leaves those out.
-const SHUN_MS: u64 = 30_000;
-
 #[derive(Default)]
 pub struct Depots {
     unasked: Vec<Parcel>,
@@ -81,7 +77,11 @@ impl Fetch {
         };
         self.note_delay(ctx, from, asked_at, proven.len());
         holders.into_iter().zip(proven).for_each(|(holder, chunk)| self.keep(holder, chunk));
-        self.take_if_enough(ctx)
+        let enough = self.take_if_enough(ctx)?;
+        if ctx.link.trusts_depots(ctx.now) {
+            ctx.link.shun_ms = 0;
+        }
+        Some(enough)
     }
 
     /// Gives who is to blame for the chunks of these holders being late.
@@ -96,7 +96,8 @@ impl Fetch {
             }
             self.depots.stand_in_for.remove(holder);
             self.depots.unasked.clear();
-            ctx.link.shuns_depots_until = ctx.now + SHUN_MS;
+            let now = ctx.now;
+            ctx.link.shun_depots(now);
             let chunk = ctx.thresholds().chunk_of(&self.block, holder);
             let mut asked = self.depots.asked.values();
             asked.find(|(parcel, _)| parcel.chunks.contains(&chunk)).map(|(it, _)| it.depot)

@@ -140,3 +140,18 @@ fn a_depot_keeps_only_its_own_parcel_of_a_block_whose_chunk_it_holds() {
     assert!([&anothers, &damaged].iter().all(|lie| served_after(&mut h, lie).is_empty()));
     assert!([&own, &damaged].iter().all(|next| served_after(&mut h, next) == own));
 }
+
+#[test]
+fn depots_are_shunned_ever_longer_until_they_complete_a_fetch() {
+    let (mut h, block, parcels) = start();
+    let pauses_ms = [0; 4].map(|_| {
+        let now = h.ctx.now;
+        (0..2).for_each(|_| h.ctx.link.shun_depots(now));
+        h.pass(30_000);
+        (now..).find(|&at| h.ctx.link.trusts_depots(at)).unwrap() - now
+    });
+    assert_eq!(pauses_ms, [1000, 4000, 16_000, 30_000]);
+    let mut fetch = fetch(&mut h, &block);
+    asked(&mut h, &mut fetch, 0);
+    assert!(rebuilds(&mut h, &mut fetch, &block, (&parcels, &[])) && h.ctx.link.shun_ms == 0);
+}
