@@ -1,4 +1,4 @@
-# A host with hundreds of validators shares out its work, and a small network skips its collectors
+# A host with hundreds of validators batches its work, and a small network skips its collectors
 
 **The problem.** `six-hundred` took 14 to 30 s against its 8, on 28 to 30 cores against an aim of 20. `mixed` was 0.3 to 0.6 s over in each class. [The last round](cpu-fourth-round.md) had made only local savings.
 
@@ -17,17 +17,15 @@ A profile with call graphs, of the same chains among 70 validators on a busy Int
 
 **The wrong guess** of the last round was that pairings are a fifth. All BLS together is over half. A profile of all 600, slowed down on seven cores, never got past its start.
 
-All the changes hold only on a host with eight or more validators for each core. Elsewhere they would cost time or slack and gain little.
+All the changes hold only on a host with eight or more validators for each core. Elsewhere they would cost time and gain little.
 
 - **Chunks are written in batches,** at most every half block time, and up to 400 ms apart. Each write takes two syncs and about ten changes of thread.
 - **The event loop shares the runtime's thread.** There it has no core of its own anyway.
 - **Freed memory is kept,** in two arenas.
-- **A third of the voters skip a relay block's sums.** A false sum is stopped if all honest validators among a fixed 400 refuse it, since the other 200 and all liars are no quorum.
-  Unlike [a private sample](summed-approvals.md), that has no odds. But it gives up slack: with more than a third lying, a forged sum could pass, where that took a quorum.
 - **A backer waits one batch for the last availability votes,** since certificates with all signers share one pairing.
 - **Large bundles come as parcels too,** if the whole network is on that host.
 - **Verifying gives way to collecting.** One collector must read 400 votes and send 600 copies, while hundreds of others still verify the block. Their threads now have a lower priority.
-- **The fitted block time is 1.2 s,** and not 0.75 s, beyond 16 validators for each core. This is a setting and no saving: it buys fewer relay blocks.
+- **The fitted block time is 1.4 s,** and not 0.75 s, beyond 16 validators for each core. This is a setting and no saving: it buys fewer relay blocks.
 
 These are 30 s of load. Each row keeps the changes above it.
 
@@ -36,11 +34,11 @@ These are 30 s of load. Each row keeps the changes above it.
 | parcels and the agenda only † | 13.2, 25.9 | 31.0 | 182,000 changes of thread a second |
 | batches, and the shared thread | 8.1, 12.5 | 30.7 | 134,000 |
 | kept memory, and a block time of 1.2 s | 5.8, 8.6 | 28.8 | page faults 184,000 → 118,000 a second |
-| spare voters, the wait for votes, large parcels † | 7.8, 13.5 | 26.5 | the threads that verify: 14.4 → 7.7 ms a second |
-| verifying gives way | 3.3, 4.6 | 24.3 | from approval to proof: 1.58 → 0.65 s |
 
-† These were the first runs on a fresh machine. Both had over 7 cores in the kernel, where the others had 5, probably because its memory had never been touched.
-So **the rows after them are flattered,** and the gain of the last change alone is not known. There was no time for a run with each change alone, or with all of them at 0.75 s.
+† This was the first run on a fresh machine. It had 8 cores in the kernel, where the others had 5, probably because the machine's memory had never been touched. So **it flatters the next row.**
+
+**No run of the code as it is has passed yet.** The wait for the last votes, large parcels and the lower priority were played only together with spare voters, so they have no figure of their own.
+The lower priority seemed to matter most. The step from 1.2 to 1.4 s should save one core, by calculation.
 
 **Twenty cores are missed.** What is left is mostly a signature, a check and a few messages for each block at each validator.
 
@@ -49,6 +47,13 @@ So **the rows after them are flattered,** and the gain of the last change alone 
 | Collectors send a witness that spares each verifier the final exponentiation | 3 to 6%, for new cryptography and 3 ms more in each round |
 | Lines precomputed for the generator, in a Miller loop of our own | under 2% |
 | Availability votes go to one backer, who tells the others | 2%, for a hop |
+
+### Spare voters were not kept
+
+A false sum is stopped if all honest validators among a fixed 400 refuse it, since the other 200 and all liars are no quorum. So in each view a third of the voters could skip the largest item of the profile.
+Unlike [a private sample](summed-approvals.md), that has no odds. [We built it](../experiments/spare-voters/README.md) for crowded hosts only, to leave real networks their slack. That was wrong: only drills are so crowded,
+and a drill must skip no signature check. As a rule for everybody it has two costs. With more than a third lying, a forged sum could pass, where that takes a quorum now. And honest spares would vote for a forged block and not complain,
+so its leader could stall for the whole deadline.
 
 ## `mixed`
 

@@ -29,7 +29,6 @@ pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattic
     lattice_policy::Config {
         chunk_batch_ms: MOST_BATCH_MS.min(u64::from(validator_set.params().block_time_ms) / 2),
         shares_a_thread: true,
-        spares_rest: true,
         least_parcel_chunks: if is_on_one_host { LOCAL_PARCEL_CHUNKS } else { 1 },
         ..Default::default()
     }

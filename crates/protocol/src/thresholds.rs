@@ -44,13 +44,6 @@ impl Thresholds {
         self.two_thirds() - self.faulty()
     }
 
-    /// Whether `validator` is among those who, with all liars, still make no quorum in this view.
-    /// A relay block that all other honest validators refuse is never notarized.
-    pub fn is_spare(self, view: u64, validator: ValidatorIndex) -> bool {
-        let (spares, size) = ((self.quorum() - 1 - self.faulty()) as u64, self.size as u64);
-        (u64::from(validator) + view % size * spares) % size < spares
-    }
-
     pub fn indices(self) -> std::ops::Range<ValidatorIndex> {
         0..self.size as ValidatorIndex
     }

@@ -191,9 +191,7 @@ impl Draft<'_> {
         if approvals.signers.len() != validator_set.needs().at(level) {
             return Err(FORGED.into());
         }
-        if self.sums == crate::Sums::Check {
-            approvals.check(validator_set, &draw.block)?;
-        }
+        approvals.check(validator_set, &draw.block)?;
         for assignment in &certificate.assignments {
             self.state.commitments.reveal(draw.seat.draw, assignment);
         }

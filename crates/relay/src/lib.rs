@@ -70,7 +70,7 @@ pub use allowance::MAX_BURST;
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use disputes::{Dispute, EndedDispute};
-pub use draft::{Applied, Sums};
+pub use draft::Applied;
 pub use event::{Event, Ruled};
 pub use groups::GROUP_SIZE;
 pub use horizon::Milestone;

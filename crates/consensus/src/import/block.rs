@@ -7,7 +7,7 @@ use bytes::Bytes;
 use commonware_runtime::telemetry::metrics::Counter;
 use lattice_erasure::Encoding;
 use lattice_protocol::{Digest, Entry, RelayBlock, RelayHeader, ValidatorSet, decode, encode};
-use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State, Sums};
+use lattice_relay::{Event, MAX_BLOCK_BYTES, Pool, Ruled, State};
 use std::{
     io,
     sync::{Arc, OnceLock},
@@ -111,7 +111,6 @@ impl Block {
         &self,
         validator_set: &ValidatorSet,
         parent: &State,
-        sums: Sums,
         mismatches: &Counter,
     ) -> Option<Outcome> {
         let header = &self.header;
@@ -120,7 +119,7 @@ impl Block {
         }
         let entries: Vec<Entry> = decode(&self.entries).ok()?;
         let applied = parent
-            .apply_with(validator_set, header.time_ms, &entries, sums)
+            .apply(validator_set, header.time_ms, &entries)
             .inspect_err(|why| tracing::warn!(view = header.view, "invalid relay block: {why}"))
             .ok()?
             .in_view(header.view);
@@ -158,7 +157,7 @@ mod tests {
                 let mut block = block.clone();
                 change(&mut block.header);
                 (
-                    block.apply(&net.validator_set, &net.state, Sums::Check, &mismatches).is_some(),
+                    block.apply(&net.validator_set, &net.state, &mismatches).is_some(),
                     mismatches.get(),
                 )
             };

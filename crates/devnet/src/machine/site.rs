@@ -33,7 +33,7 @@ impl Tuning {
         // themselves.
         let fitting = match hosts {
             // With less, such a machine has no time to make a beacon between two relay blocks.
-            1 if local > 16 * cores => 1200,
+            1 if local > 16 * cores => 1400,
             1 => (local * 40 / cores).clamp(150, 1000) as u32,
             _ => Params::default().block_time_ms,
         };

@@ -167,25 +167,3 @@ fn a_relay_block_with_too_many_sums_is_refused_unchecked() {
         assert_eq!(net.try_step(&flood).unwrap_err(), Rejection::BlockFull);
     }
 }
-
-#[test]
-fn spare_voters_may_take_a_false_sum_but_with_all_liars_they_are_never_a_quorum() {
-    let mut net = Net::new(4, 2);
-    burst(&mut net, &[1000; 2]);
-    let [mut forged, real] = [0, 1].map(|serial| net.certificate_of(serial, &[0, 1]));
-    forged.approvals.signature = real.approvals.signature;
-    let roots = [forged, real].map(|one| {
-        let (entries, time_ms) = ([Entry::Certificate(one)], net.state.time_ms());
-        [lattice_relay::Sums::Check, lattice_relay::Sums::LeaveToOthers].map(|sums| {
-            let applied = net.state.apply_with(&net.validator_set, time_ms, &entries, sums);
-            applied.ok().map(|applied| applied.state.root())
-        })
-    });
-    assert!(matches!(roots, [[None, Some(_)], [Some(own), Some(spares)]] if own == spares));
-    for thresholds in (4..=1024).map(lattice_protocol::Thresholds::new) {
-        for view in [0, 1, 2, 77, u64::MAX] {
-            let spares = thresholds.indices().filter(|&one| thresholds.is_spare(view, one)).count();
-            assert_eq!(spares + thresholds.faulty(), thresholds.quorum() - 1);
-        }
-    }
-}
