@@ -78,6 +78,7 @@ Its wait is about 28 hops of 50 ms, and the real ones take nearer 58. So the med
 | proven | 0.47 | 0.36 | 0.25 |
 
 **Votes to everybody** should save seven hops, which is 0.35 s. They saved 0.2 s, and cost each validator a twelfth of a core. We think that the rest goes in waiting for a core, since 64 validators add up the same votes at the same moment.
+At first they held under overload too. On a simulated host with far too little CPU, accepted blocks then took 77 s, and `accepted_blocks_end_within_a_minute_if_the_event_loop_is_free` failed. So an overloaded validator goes back to the collectors. The runs above are from before that.
 
 **A fast chain's hand-ins overlap,** so most of its blocks found the one warm request taken. They went the cold way, which asks first. And since padding waited for a pause, a new group was never warmed.
 

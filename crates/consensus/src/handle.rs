@@ -74,6 +74,7 @@ pub struct Shared {
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
+    pub is_overloaded: AtomicBool,
     pub started_at_genesis: AtomicBool,
     pub counters: Counters,
 }
@@ -132,6 +133,7 @@ impl Shared {
             certified: Mutex::default(),
             unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
+            is_overloaded: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
             counters,
         }
@@ -216,6 +218,11 @@ impl Consensus {
             state.clone().filter(|_| next <= std::mem::replace(&mut height, next) + 1)
         });
         states.collect()
+    }
+
+    /// A validator that is short of time itself gives the leaders more, sooner.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }
 
     /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).

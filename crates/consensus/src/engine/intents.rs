@@ -116,7 +116,7 @@ impl Intents {
     ) -> Option<(To, EngineMessage)> {
         let heard = self.tallies.get(&view).map_or(0, Tally::heard);
         let collects = heard > self.shared.validator_set.thresholds().faulty()
-            && !self.shared.policy.votes_go_to_all(&self.shared.validator_set)
+            && !super::router::is_direct(&self.shared)
             || self.shared.schedule.lock().collectors(view, 0).contains(&self.shared.me);
         let message = EngineMessage::Intents { view, signers, signature };
         self.newest = Some((view, message.clone()));
