@@ -21,4 +21,6 @@ The simulator has no mesh, so its small networks stay cold unless it is given `-
 
 **Why only up to 100 validators.** Among 600 it would be 2,400 packets a second each way, to save one round trip twice. An operator gets that for nothing with `tcp_slow_start_after_idle=0`, which the doctor advises.
 
+**Why not on thin links.** At first any large message began the pings. `thin-links` then took 18 cores where older code took 12.5, probably for that reason, and a warm window gains it nothing. So the link that the genesis states must bring each peer a first flight in half a second. We did not play it again.
+
 **Why in the mesh.** Only it knows when a connection last wrote, and its round trip. A ping there also wakes no other thread.

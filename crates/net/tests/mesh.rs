@@ -40,7 +40,7 @@ fn config(index: usize, addresses: &[SocketAddr]) -> mesh::Config {
         namespace: b"test".to_vec(),
         identity: key(index),
         members: members.collect(),
-        padding_bytes: 0,
+        padding_bytes: None,
     }
 }
 

@@ -56,7 +56,7 @@ pub fn run(join: Join, me: usize, nodes: usize, port: u16, dir: &Path) -> anyhow
         namespace: b"bench".into(),
         identity: key(me),
         members: members.collect(),
-        padding_bytes: 0,
+        padding_bytes: None,
     };
     let runtime = commonware_runtime::tokio::Config::new()
         .with_worker_threads(1)

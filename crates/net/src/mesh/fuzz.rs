@@ -217,7 +217,7 @@ impl Scene {
         let namespace = b"fuzz".to_vec();
         let start = |name, index, port| {
             let (namespace, members) = (namespace.clone(), members.clone());
-            let config = Config { namespace, identity: key(index), members, padding_bytes: 0 };
+            let config = Config { namespace, identity: key(index), members, padding_bytes: None };
             super::start(&context.child(name), port, config).unwrap()
         };
         let [_liars_port, honest, victim] = ports;

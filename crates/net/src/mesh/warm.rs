@@ -24,6 +24,7 @@ const MOST_PADDING_BYTES: usize = 512 << 10;
 static PADDING: [u8; 16 << 10] = [0; _];
 
 /// What a validator's connections share.
+#[derive(Default)]
 pub struct Season {
     /// `None` in a network that keeps nothing warm.
     until: Option<Mutex<Instant>>,
@@ -47,14 +48,15 @@ impl Season {
 }
 
 /// What opens a window for the largest chunk of the genesis's chains. All peers' padding together takes
-/// at most half a second of the link that the genesis states.
-pub fn padding_bytes(validator_set: &ValidatorSet) -> usize {
+/// at most half a second of the link that the genesis states. `None` if that link is too thin for any window to matter.
+pub fn padding_bytes(validator_set: &ValidatorSet) -> Option<usize> {
     let (genesis, thresholds) = (validator_set.genesis(), validator_set.thresholds());
     let largest = genesis.chains.iter().map(|chain| chain.rules.limits.bundle_bytes).max();
     let chunk_bytes = largest.unwrap_or(0) as usize / thresholds.data_chunks();
     let link_bytes = genesis.params.machines.link_mbit as usize * (1_000_000 / 8 / 2);
     let bytes = chunk_bytes.min(link_bytes / thresholds.size()).min(MOST_PADDING_BYTES);
-    if bytes > FIRST_FLIGHT_BYTES { bytes } else { 0 }
+    let is_wide = link_bytes / thresholds.size() > FIRST_FLIGHT_BYTES;
+    is_wide.then_some(if bytes > FIRST_FLIGHT_BYTES { bytes } else { 0 })
 }
 
 /// One connection's pings, which also measure its round trip.
