@@ -10,4 +10,4 @@ It now deletes only the names that a validator writes. It also keeps the mark of
 
 To refuse nested folders would have left a key file or a gateway's archive there unprotected.
 
-The test is `only_its_own_data_is_deleted`. The test of a whole retirement fails if a new store is left out of the list.
+The test of a whole retirement puts the next epoch's data inside the old one's. It also fails if a new store is left out of the list.

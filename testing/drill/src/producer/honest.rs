@@ -53,10 +53,11 @@ pub async fn run(mut producer: Producer) {
             }
             crossing = &mut arrival => {
                 deliveries.abort_all();
-                for draft in cross(&mut producer, crossing, &queue).await {
+                let deliver = |producer, draft: Draft| {
                     tip = draft.tip();
-                    deliveries.spawn(see_through(producer.clone(), draft, queue.clone()));
-                }
+                    deliveries.spawn(see_through(producer, draft, queue.clone()));
+                };
+                cross(&mut producer, crossing, &queue, deliver).await;
                 arrival = arrive(&producer).boxed();
             }
         }
@@ -70,12 +71,18 @@ fn arrive(producer: &Producer) -> impl Future<Output = Crossing> + use<> {
     async move { client.wait_successor().await.wait_arrival(&chain).await }
 }
 
-/// Signs the queue again. A twin takes its block's place in the record, with its first clock.
-async fn cross(producer: &mut Producer, mut crossing: Crossing, queue: &Queue) -> Vec<Draft> {
+/// Signs the queue again, and has no block wait for the signing of its children.
+/// A twin takes its block's place in the record, with its first clock.
+async fn cross(
+    producer: &mut Producer,
+    mut crossing: Crossing,
+    queue: &Queue,
+    mut deliver: impl FnMut(Producer, Draft),
+) {
     let hash = crossing.client.validator_set().hash();
     let stage = producer.stage.onwards().find(|stage| stage.net.validator_set.hash() == hash);
     producer.move_to(stage.expect("the drill has founded every epoch"));
-    let (old, mut drafts) = (queue.lock().clone(), Vec::new());
+    let old = queue.lock().clone();
     for (number, (draft, turn)) in old {
         let twin = crossing.sign_again(&producer.toy().key, draft.clone()).await;
         let mut sent = producer.stage.sent.lock();
@@ -83,9 +90,8 @@ async fn cross(producer: &mut Producer, mut crossing: Crossing, queue: &Queue) -
             sent.insert(twin.id(), Sent { id: twin.id(), ..first });
         }
         queue.lock().insert(number, (twin.clone(), turn));
-        drafts.push(twin);
+        deliver(producer.clone(), twin);
     }
-    drafts
 }
 
 async fn see_through(producer: Producer, draft: Draft, queue: Queue) -> Option<(BlockId, Turn)> {
