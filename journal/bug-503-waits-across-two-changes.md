@@ -1,23 +1,27 @@
 # Bug 503: on an overloaded host, blocks wait over 60 s across two changes of validators
 
-**Open.** The drill `a_drill_changes_its_validators_while_some_lie_and_some_crash` has two changes within 20 s, so up to 34 validators run at once. It had 6 cores
-and a disk that it shared with other work. It passed once, and broke the 60 s in each of four later runs.
+**Open.** Three causes are fixed, but with far too little CPU the waits remain. The drill `a_drill_changes_its_validators_while_some_lie_and_some_crash` has two changes within 20 s,
+so up to 34 validators run at once. That takes 1.9 cores. On a host with a load average of 150 to 300 it broke the 60 s four times. No honest validator was punished.
 
-| the host's load average | result |
-|---|---|
-| about 35, before the credit, ticks and readers' nonces | passed, in 56 s |
-| about 150 | 98 s, from [bug 502](bug-502-a-crossing-waited-for-denials.md), which is fixed |
-| about 300 | only 15 of 50 blocks were final after 140 s. Nothing was pending at 50 s. **We have no logs of it, and do not know the cause** |
-| about 250 | all final, and the longest wait was 72 s. Both changes completed. Relay blocks came up to 8 s apart |
-| about 200, with the disks in memory | 22 of 50 final after 140 s. The second epoch made 5 relay blocks in 27 s, and the third began 54 s late. No logs |
-| about 210, the same without changes, among 13 | passed, with a longest wait of 53 s |
+We played it again on 7 cores, and on one core beside four busy loops. Other work also used those cores, so the starved runs cannot be compared with each other.
 
-No honest validator was punished.
+| program | cores | longest wait |
+|---|---|---|
+| 1496c9eb | 7 | 0.55, 0.82 and 1.63 s |
+| 1496c9eb | under 1 | 66, 57 and 76 s. Beside 20 and 40 loops, under 5 of 50 blocks were final |
+| with the first two fixes | under 1 | 80 s, and then 2 of 50 final |
 
-Starvation may be the whole cause: a drill of 20 validators whose change never took effect waited 73 s on that host, also before its blocks were saved.
-But the two unfinished runs may be stalls. Two suspects:
+**Most of it is the shortage itself,** as in [bug 45](bug-45-too-little-cpu.md). Backers say that they are overloaded, and take one block of a chain at a time. Each takes about its interval, so a queue never shrinks.
+The chains arrived within 2 to 12 s of each closing in every run. But each crossing added up to 20 s to that queue:
 
-- A backer's pace rule takes a new epoch's first open block for a delay of 10 s, since it has seen no approval yet. An overloaded backer then rests the chain for up to 60 s.
-- A producer needs several reads in a row to cross, and each waits for a relay block. It begins again if the next epoch closes meanwhile.
+1. **Reads multiplied.** Each poll for a block that was not there yet made a validator survey the last epoch, whose validators each surveyed the one before. A denial among 600 would take 201² requests, or 201³.
+   A poll now goes to one old validator, and the library asks each epoch itself.
+2. **A producer needed a current tip to cross.** That takes a relay block within 4.5 s, and each failed try asked every validator. Any proven tip of the new epoch will do, and it now takes one.
+3. **The drill's producer signed its whole queue before it handed any block in.** That took 13 s in the run of 80 s. It now hands each in at once. We have not starved it since.
 
-The test is unchanged, and is in the long tier until this is understood. First play it on a quiet machine, and copy the validators' logs from `--dir` before it ends.
+We did not measure each fix alone. The suspected rest of 60 s by a new backer's pace rule did not show.
+
+**Not explained.** In the runs that left most blocks unfinished, the drill's own process fell over a minute behind: it read no relay block, and its requests timed out, while the validators' logs went on.
+It may only be starved, or may block on a lock. Its audit then reports forks that are only blocks which it has not read.
+
+The test is back in the landing check, unchanged, where its cores are its own.

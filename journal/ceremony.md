@@ -74,4 +74,4 @@ One process for each founder, all present, on a busy 32-core machine, with the t
 | 64 | 1.7 s | 10.7 s | 2.2 MB |
 
 Each founder parses every dealer's commitment, so the cost grows with the square. That makes about
-150 s of CPU each and 190 MB at 600 founders: an estimate, not run.
+150 s of CPU each and 190 MB at 600 founders: an estimate. [One founder among 600](changing-validators.md#figures) has since been timed.

@@ -17,6 +17,10 @@
 | Allowances | None changes until the successor has settled | The chains that are away could otherwise find their room taken |
 | Twins | Derived from the bundle and the headers, never remembered | A gateway on an old disk, or an empty one, comes to the same answer |
 | Idle tips and evidence | Fetched into `inherited.json`, outside the state | They prove themselves, and would make each arrival as large as a proof |
+| Reads of old blocks | The library asks each epoch in turn | We first had validators forward every read. That multiplied the requests by a third of the set for each epoch |
+| Retirement | The validator ends, and deletes the names that it wrote | We first emptied the directory, which was [bug 742](bug-742-retirement-deleted-too-much.md) |
+| A move | A signed entry, which the state keeps with its signature | A client can take it from any one validator. Its URL may have no query, or a liar could aim a gateway's hand-ins at that gateway |
+| The simulator | One world for each epoch, with the real courier | Every check of one epoch holds for each. But two epochs share no link or worker, and gateways are not simulated |
 | `change join` | Runs the new validator itself, and starts afresh after a lapse | One command to supervise, which can be killed anywhere |
 
 ## What is tested
@@ -26,10 +30,26 @@
 | `relay/tests/machine/changes.rs` | Forged, early, late and replayed endorsements, signals and arrivals; *ready* racing the lapse; liars who time the adoption or fall silent; punishments that cross. A refused module has a unit test beside the code |
 | `cli/tests/carry_over/changes`, slow | Four validators become five, a lost key is replaced, and one leaves, while a chain makes blocks. Each `join` and the gateway are killed along the way. Gateways wake on an old disk and an empty one. Every proof verifies with the first genesis |
 | the same, long | An adoption lapses and the next completes. After the old validators are gone, a wiped validator proves an idle chain's tip, and the absent one joins |
-| `cli/tests/drill.rs`, long | 10 validators become 13 and then 11, with two liars, an invalid chain and a crash every 7 s. The audit follows each chain across the epochs. **It fails on an overloaded host:** [bug 503](bug-503-waits-across-two-changes.md) |
+| the same, long | The registrar and a setting change. The old validators end, and free their disks |
+| `cli/tests/drill.rs`, slow | 10 validators become 13 and then 11, with two liars, an invalid chain and a crash every 7 s. The audit follows each chain across the epochs |
+| `sim/tests/sim/epochs` | 4 to 100 to 4, and a wholly new set; an invalid block, a costly chain and a flood at the closing; pardons; replays and a forged arrival; timed and silent liars; *ready* racing the lapse; a stalled successor; power cuts, wipes and rollbacks at each step |
+| every eighth seed | One or two random changes in a storm |
+| `experiments/planted-bugs/epoch-*` | Nine bugs in R13 to R18. The test that each names caught it, when we switched them on in one build |
 
-We have no figure for the wait across a closing: every run shared its cores with other work. A copy of `turnover.toml` with 20 validators was
-played once on 6 busy cores. Its change failed, since the drill kept the stated link of 20 validators for 21. It now fits each charter anew. That run also had a wait of 73 s with no change in effect, mostly before the blocks were saved.
+The simulator found no fault in the rules. With `--changes`, 170 seeds passed. Two earlier failures were its own producer's, which began its crossing anew with each block.
+
+## Figures
+
+| what | how | result |
+|---|---|---|
+| A tenth of 150 are replaced under `wide-area`'s load, for 42 s | Real processes on 32 quiet cores, three runs of each commit in turn | The longest wait was 9.35, 7.96 and 8.88 s on 1496c9eb, and 6.45, 5.72 and 5.70 s on d625a0ed. That has other changes besides those of bug 503 |
+| 4 become 100, and then 4 | Real processes on 7 shared cores, once | All 70 blocks final. The longest wait was 10.1 s |
+| A third flood the closing with disputes, and stall as leaders | Simulated, one seed each | The longest wait was 10.7 s among 31, and 10.3 s among 151, where 35 disputes fell in the old epoch and 15 in the new |
+| A ceremony of 48 | Real processes | 1.4 CPU-seconds for each founder |
+| One real founder among 600 | The others' letters are genuine, but they check nothing. A test build on a busy machine | 173 CPU-seconds: 64 for the dealings, 49 for the logs and 58 for the choice. Among 48 this method gives 1.3 |
+
+A ceremony of 600 real processes would so take about 29 core-hours, and we have not held one. Among 48, 46% of the time went into parsing commitments, which each founder does three times.
+[`experiments/changes`](../experiments/changes/README.md) has the files.
 
 ## What is left
 
@@ -37,24 +57,20 @@ First, [bug 503](bug-503-waits-across-two-changes.md).
 
 **Not tested**
 
-1. The simulator plays no change. So no random seed, power cut or rollback has met one, and no planted bug shows that these tests can fail.
-2. A flood of disputes, or a costly chain, timed on the closing.
-3. `scenarios/turnover.toml`, which needs a machine of its own, and 150 validators on slow links. Sizes 4 to 100 to 4 and a wholly new set have met only the state machine and the verifier.
-4. A successor that stalls for longer than a proof's life.
-5. A ceremony of over 64. At 600 we expect two minutes and 400 MB.
-6. A lapsed block in a gateway's queue at the closing, on real processes.
-7. Inherited evidence against a disabled validator, once its epoch has retired.
+1. **`scenarios/turnover.toml` has never passed.** It needs 32 cores. On 7 shared ones it got 2.7, was swamped before its first change, and failed. Two simulations of it did not end within ten minutes.
+2. A flood at the closing among 600, or with costly blocks.
+3. A lapsed block in a gateway's queue at the closing, on real processes, and a gateway that sleeps through more than two changes.
+4. Inherited evidence against a disabled validator, once its epoch has retired.
 
 **Not built**
 
-1. `lattice move`, with signed addresses. Within an epoch, a move still means editing every copy of the genesis.
-2. An old validator does not exit when it may. `change status` says when.
-3. A gateway that has lost its disk does not ask earlier epochs for their held headers.
-4. Clients refuse a rival link, and report it to nobody.
-5. Drills change validators only on one host, without gateways or strangers, with a dealt beacon key, and do not try again after a lapse. They lack `pardon`, `absent`, and faults timed on the adoption or the closing.
+1. A gateway that has lost its disk does not ask earlier epochs for their held headers.
+2. Clients refuse a rival link, and report it to nobody.
+3. Drills change validators only on one host, without gateways or strangers, with a dealt beacon key, and do not try again after a lapse. They lack `pardon`, `absent`, and faults timed on the adoption or the closing.
+   With several epochs, their sum of all cores is sometimes too high.
 
 **Costs to remove**
 
 1. During an adoption a snapshot holds every module twice.
 2. `ceremony plan` cannot tell whether the chains fit a charter. `join` finds that out after the adoption, which then pauses chain updates until it lapses.
-3. For a proof's life after settling, each read of an unknown block goes on to the old validators.
+3. For a proof's life after settling, each denial of a block takes the old validators too.
