@@ -46,7 +46,7 @@ The simulator found no fault in the rules. With `--changes`, 170 seeds passed. T
 | 4 become 100, and then 4 | Real processes on 7 shared cores, once | All 70 blocks final. The longest wait was 10.1 s |
 | A third flood the closing with disputes, and stall as leaders | Simulated, one seed each | The longest wait was 10.7 s among 31, and 10.3 s among 151, where 35 disputes fell in the old epoch and 15 in the new |
 | A ceremony of 48 | Real processes | 1.4 CPU-seconds for each founder |
-| One real founder among 600 | The others' letters are genuine, but they check nothing. A test build on a busy machine | 173 CPU-seconds: 64 for the dealings, 49 for the logs and 58 for the choice. Among 48 this method gives 1.3 |
+| One real founder among 600 | The others' letters are genuine, but they check nothing. A test build on a busy machine | 173 CPU-seconds: 64 for the dealings, 49 for the logs and 58 for the choice. A leaver, who only observes, takes 95. The folder has 322 MB. Among 48 this method gives 1.3 |
 
 A ceremony of 600 real processes would so take about 29 core-hours, and we have not held one. Among 48, 46% of the time went into parsing commitments, which each founder does three times.
 [`experiments/changes`](../experiments/changes/README.md) has the files.
