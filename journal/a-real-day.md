@@ -30,11 +30,12 @@ The day is `crates/cli/tests/day`. The new disk is the simulation `a_new_disk_in
   `chunks_missing` is 0 after 52 s (target 90), and memory peaks at 863 MB (target 1,000).
   500 waits: p50 0.21 s, longest 0.73 s. Pruning took the disk from 2,431 to 2,312 MB. The test prints the times and does not assert them.
 - A gateway of 16 validators under 1,000 readers: at most 110 MB and 1,177 open files. Blocks waited at most 3.1 s at p99.
+- 300 idle gateways take 0.16% of a core and 26 MB each (`experiments/gateway-load`).
 - A new disk among 100, simulated under the brief's load, in one run: it took 401 chunks to store 382, at 90 blocks a second (a day in 30 minutes needs 80).
   Blocks waited 2.5 to 3.0 s before, and 2.0 to 3.0 s meanwhile.
 
 ## What is left
 
 - The start misses its 10 s.
-- Not measured: a new disk among 600, and 300 idle gateways (`experiments/gateway-load`).
+- Not measured: a new disk among 600.
 - A current read waits through stalled leaders for about 12 s. No test covers that.
