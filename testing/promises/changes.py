@@ -201,13 +201,17 @@ def crossings(net: Net, *memberships: list[int]) -> bool:
             each(Server.wipe, pair)
             bring_back(pair)
         old = new
+    return conclude(net, list(old.values()), teams)
+
+
+def conclude(net: Net, newest: list[Server], teams: dict[str, Team]) -> bool:
     deadline = net.now() + 66
     for team in teams.values():
         team.most = team.due + 2
     sleep(1)
     while any(team.final < team.due for team in teams.values()) and net.now() < deadline:
         sleep(0.5)
-    audit(net, list(old.values()), teams)
+    audit(net, newest, teams)
     return verdict(net)
 
 

@@ -102,14 +102,27 @@ def haunt(net, chain, to):
     until("the liars are caught", lambda: net.cli(*submit) and net.ask(net.v[0], "/v1/status")["got"]["disabled"])
 
 
+def open_banks(net):
+    for words in [("rules", "--partners", "partners.wasm"), *(("keygen", person) for person in Bank.PEOPLE)]:
+        subprocess.run([LATTICE + "-payments", *words], cwd=net.folder, check=True, capture_output=True)
+    # North does not take West's money, and sends it back.
+    return [Bank(net, "east", ["west", "north"]), Bank(net, "west", ["east", "north"]), Bank(net, "north", ["east"])]
+
+
+def all_has_crossed(net, banks, post):
+    arrived = post.arrives()
+    for _ in range(2):
+        until("no money is on its way", lambda: all(at_once(lambda bank: bank.is_square(banks), banks)), 60)
+    sums = {it.name: sum(it.command("balance", person)["balance"] for person in Bank.PEOPLE) for it in banks}
+    print("money:", sums, "payments:", {bank.name: bank.paid for bank in banks})
+    return arrived and sum(sums.values()) == 9 * Bank.FUNDS and all(it.paid > 5 for it in banks) and is_sound(net)
+
+
 def money_crosses(net):
     """Money and messages cross while validators and gateways are killed, paused, wiped and rolled back (P111, P112)."""
     rng = net.rng = random.Random(f"{net.act} {os.environ.get('SEED', 1)}")
     net.found({5: ["back-invalid"], 6: ["back-invalid"]})
-    for words in [("rules", "--partners", "partners.wasm"), *(("keygen", person) for person in Bank.PEOPLE)]:
-        subprocess.run([LATTICE + "-payments", *words], cwd=net.folder, check=True, capture_output=True)
-    # North does not take West's money, and sends it back.
-    banks = [Bank(net, "east", ["west", "north"]), Bank(net, "west", ["east", "north"]), Bank(net, "north", ["east"])]
+    banks = open_banks(net)
     post, stop = Correspondence(net, "p", "q", "r"), threading.Event()
     traders = [net.thread(bank.trade, stop) for bank in banks]
     sleep(6), each(Server.copy_disk, net.gateways), post.chains[0].gateway.pause()
@@ -127,12 +140,7 @@ def money_crosses(net):
         each(Server.whole, gateways), each(lambda it: it.whole(1), net.v), sleep(rng.uniform(1, 4))
         each(Server.copy_disk, [it for it in gateways if not (it.home / "copy").exists()])
     stop.set(), each(threading.Thread.join, traders)
-    arrived = post.arrives()
-    for _ in range(2):
-        until("no money is on its way", lambda: all(at_once(lambda bank: bank.is_square(banks), banks)), 60)
-    sums = {it.name: sum(it.command("balance", person)["balance"] for person in Bank.PEOPLE) for it in banks}
-    print("money:", sums, "payments:", {bank.name: bank.paid for bank in banks})
-    return arrived and sum(sums.values()) == 9 * Bank.FUNDS and all(it.paid > 5 for it in banks) and is_sound(net)
+    return all_has_crossed(net, banks, post)
 
 
 def mail_outlives(net):

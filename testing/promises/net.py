@@ -386,7 +386,7 @@ class Net:
         self.keys = {name: self.must("keygen", f"{name}.key") for name in ("registrar", "owner", "a", "b")}
         plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *AMPLE, *(f"h{i}/card" for i in everyone))
         meeting = ("--folder", "shared", "--plan", plan)
-        at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"h{i}/seed.key"), everyone, 64)
+        at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"h{i}/seed.key"), everyone, self.n)
         genesis = json.loads(self.must("ceremony", "verify", *meeting))
         genesis["params"]["retention_ms"] = self.retention_s * 1000
         (self.folder / "genesis.json").write_text(json.dumps(genesis))

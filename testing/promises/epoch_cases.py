@@ -1,0 +1,122 @@
+"""Cases on a change of validators with money on its way, with liars, and up to the old epoch's end."""
+
+import random
+import shutil
+import threading
+from time import sleep
+
+import changes
+from acts import bring_back, each
+from clients import Producer, drain, read, watch_everything
+from fixes import move_api
+from mail_cases import Correspondence, all_has_crossed, open_banks
+from net import Net, Server
+from pages import keep_archive, read_archive, read_pages, verdict
+
+
+def money_changes(net: Net) -> bool:
+    """Money and messages cross while the validators change twice, and all kinds of servers fail (P111, P112)."""
+    net.n, rng = 4, net.rng
+    net.found(pace_ms=40)
+    banks, post, stop = open_banks(net), Correspondence(net, "p", "q"), threading.Event()
+    traders = [net.thread(bank.trade, stop) for bank in banks]
+    old = dict(enumerate(net.v))
+    for epoch, members in ((2, [0, 1, 2, 3, 4]), (3, [0, 1, 3, 4])):
+        sleep(12)
+        each(Server.copy_disk, net.gateways)
+        new = changes.successor(net, old, members, epoch)
+        each(Server.start, new.values())
+        net.v += new.values()
+        deadline, turns_left = net.now() + 150, 3
+        while turns_left:
+            assert net.now() < deadline, "the change has not completed"
+            turns_left -= changes.has_settled(net, list(old.values()))
+            validators = [rng.choice(list(some.values())) for some in (old, new)]
+            each(rng.choice([Server.kill, Server.pause]), net.v if rng.random() < 0.15 else validators)
+            for it in (gateways := rng.sample(net.gateways, 2)):
+                rng.choice([it.kill, it.pause, it.roll_back if (it.home / "copy").exists() else it.wipe, it.wipe])()
+            sleep(rng.uniform(0.1, 1.5))
+            each(Server.resume, net.v + gateways)
+            each(Server.start, net.v + gateways)
+            sleep(rng.uniform(1, 3))
+        old = new
+    sleep(10)
+    stop.set()
+    each(threading.Thread.join, traders)
+    return bool(all_has_crossed(net, banks, post))
+
+
+def lying_change(net: Net) -> bool:
+    """Two of seven old validators lie to everybody, and one of six new ones to clients (P107 to P109)."""
+    net.found({5: ["censor", "corrupt-chunks", "false-dispute"], 6: ["withhold-proposal", "withhold-chunks"]})
+    for liar, how in zip(net.v[5:], ([], ["late"]), strict=True):
+        net.run("liar.py", net.host, move_api(liar), liar.port, *how)
+    teams = {chain: changes.Team(net, chain) for chain in ("upgraded", "killed", "asleep", "old", "wiped", "idle")}
+    for server in net.honest + net.gateways:
+        net.thread(changes.read, net, server)
+    sleep(8)
+    new = changes.successor(net, dict(enumerate(net.honest)), [0, 1, 2, 3, 4, 7], 2)
+    liar = new.pop(7)
+    liar.command += ["--api", f"{net.host}:{liar.port + 50}"]
+    liar.start()
+    net.others.append(liar.process)
+    net.run("liar.py", net.host, liar.port, liar.port + 50)
+    changes.change(net, net.honest, list(new.values()), teams)
+    return changes.conclude(net, list(new.values()), teams)
+
+
+def retires(net: Net) -> bool:
+    """The old validators are killed again and again until they end, with the new ones' data inside their folders.
+    Archives and idle tips outlast them and every new disk. One gateway sleeps through it all (P116, P119)."""
+    net.n, net.retention_s = 4, 30
+    net.found(pace_ms=40)
+    gaps = dict(busy=0.7, struck=0.7, idle=0, asleep=0)
+    producers = _, struck, idle, asleep = [Producer(net, name, gap_s, (10, 3000)) for name, gap_s in gaps.items()]
+    each(keep_archive, net.gateways)
+    watch_everything(net)
+    net.thread(read_pages, net)
+    idle.due(3)
+    asleep.due(25)
+    sleep(2)
+    asleep.gateway.kill()
+    old = list(net.v)
+    new = list(changes.successor(net, dict(enumerate(old)), [0, 1, 2, 3], 2).values())
+    for before, server in zip(old, new, strict=True):
+        server.command += ["--data", str(before.data)]
+        server.start()
+        net.thread(read, net, server)
+    net.v += new
+    net.honest += new
+    began, ended, rng = net.now(), dict[str, float](), random.Random(net.seed)
+    while len(ended) < len(old):
+        assert net.now() < began + 400, f"only {ended} have retired"
+        # A start begins the last minute anew, so the old are left alone once a proof's life has passed.
+        victims = [struck.gateway, rng.choice(new), *rng.sample(old, net.now() < began + 2 * net.retention_s)]
+        each(rng.choice([Server.kill, Server.pause]), victims)
+        sleep(rng.uniform(0.1, 1.5))
+        each(Server.resume, victims)
+        each(Server.start, victims)
+        sleep(rng.uniform(1, 4))
+        ended = {it.name: net.now() for it in old if not it.process and any(it.data.glob("retired.*"))} | ended
+    left = {path.name[:5] for it in old for path in it.data.iterdir() if path.is_dir() and path.name[0] != "."}
+    print(f"the change began at {began} s; retired: {ended}; folders left: {left}")
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    each(Server.wipe, [idle.gateway, struck.gateway])
+    bring_back(net.gateways + new)
+    asleep.due(2)
+    for before, server in list(zip(old, new, strict=True))[:2]:
+        [server.data] = before.data.glob("data-*")
+        server.wipe()
+        bring_back([server])
+    tips = [net.ask(it, f"/v1/blocks/{idle.base}/proof", tip=True)["status"] for it in [*new, idle.gateway]]
+    print("the idle tip's proof:", tips)
+    idle.due(2)
+    drain(net, producers)
+    each(read_archive, net.gateways)
+    earliest = began + 2 * net.retention_s + 60
+    ends = {(name, *end) for name in ended for end in (("exit", 0), ("fail", None))}
+    held = verdict(net, lambda e: e["t"] < earliest or (e.get("at"), e["kind"], e.get("code")) not in ends)
+    return held and left == {"data-"} and set(tips) == {200}
+
+
+CASES = money_changes, lying_change, retires
