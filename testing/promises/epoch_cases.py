@@ -4,14 +4,16 @@ import random
 import shutil
 import threading
 from time import sleep
+from types import SimpleNamespace
 
 import changes
+import judge
 from acts import bring_back, each
 from clients import Producer, drain, read, watch_everything
 from fixes import move_api
 from mail_cases import Correspondence, all_has_crossed, open_banks
 from net import Net, Server
-from pages import keep_archive, read_archive, read_pages, verdict
+from pages import history, keep_archive, read_archive, read_pages, verdict
 
 
 def money_changes(net: Net) -> bool:
@@ -65,6 +67,30 @@ def lying_change(net: Net) -> bool:
     return changes.conclude(net, list(new.values()), teams)
 
 
+def judge_both_epochs(h, earliest_end):
+    """One validator of each epoch fails at a time, so the old ones' end is no outage."""
+    h.outages = []
+    h.of["exit"] = [e for e in h.of["exit"] if e["code"] or e["at"] not in h.honest or e["t"] < earliest_end]
+    first = {e["got"]["ruling"]["block"] for e in h.proofs if not e["got"].get("links")}
+    is_moved = [e["at"] in h.honest and (e["got"] or {}).get("code") == "moved" for e in h.reads]
+    moved, h.reads = ([e for e, it in zip(h.reads, is_moved, strict=True) if it == side] for side in (True, False))
+
+    def closed(h):
+        """It may say `moved`, but not for its own bundles and proofs while they are owed (R17)."""
+        for e in moved:
+            if e["part"] in ("bundle", "proof") and e["block"] in first and h.final[e["block"]] < e["t0"]:
+                yield from [judge.show(e)] * h.young(e["block"], e["t"], 1 + (e["part"] == "proof"))
+
+    def relay(h):
+        """Each epoch has its own relay chain."""
+        for is_old in (True, False):
+            http = [e for e in h.http if (e["at"] in h.honest) == is_old]
+            proofs = [e for e in h.proofs if bool(e["got"].get("links")) != is_old]
+            yield from judge.relay(SimpleNamespace(http=http, proofs=proofs))
+
+    return verdict(h, closed=closed, relay=relay)
+
+
 def retires(net: Net) -> bool:
     """The old validators are killed again and again until they end, with the new ones' data inside their folders.
     Archives and idle tips outlast them and every new disk. One gateway sleeps through it all (P116, P119)."""
@@ -84,9 +110,9 @@ def retires(net: Net) -> bool:
     for before, server in zip(old, new, strict=True):
         server.command += ["--data", str(before.data)]
         server.start()
+        net.v.append(server)
+        net.honest.append(server)
         net.thread(read, net, server)
-    net.v += new
-    net.honest += new
     began, ended, rng = net.now(), dict[str, float](), random.Random(net.seed)
     while len(ended) < len(old):
         assert net.now() < began + 400, f"only {ended} have retired"
@@ -113,9 +139,7 @@ def retires(net: Net) -> bool:
     idle.due(2)
     drain(net, producers)
     each(read_archive, net.gateways)
-    earliest = began + 2 * net.retention_s + 60
-    ends = {(name, *end) for name in ended for end in (("exit", 0), ("fail", None))}
-    held = verdict(net, lambda e: e["t"] < earliest or (e.get("at"), e["kind"], e.get("code")) not in ends)
+    held = judge_both_epochs(history(net), began + 2 * net.retention_s + 60)
     return held and left == {"data-"} and set(tips) == {200}
 
 

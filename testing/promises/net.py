@@ -355,10 +355,10 @@ class Net:
             raise RuntimeError(f"{arguments}: {done.stderr}")
         return done.stdout.strip()
 
-    def cli(self, *arguments, timeout=60, **notes):
+    def cli(self, *arguments, timeout=60, genesis=None, **notes):
         """A client's command, on the record."""
         arguments, t0 = list(map(str, arguments)), self.now()
-        command = [*TIED, LATTICE, *arguments, "--json", "--genesis", self.genesis]
+        command = [*TIED, LATTICE, *arguments, "--json", "--genesis", genesis or self.genesis]
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, cwd=self.folder, env={**os.environ, **self.env})
             got = json.loads(done.stdout.splitlines()[-1]) if done.stdout.strip() else None

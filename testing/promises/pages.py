@@ -86,11 +86,14 @@ def onward(h: Any) -> Iterator[str]:
             yield f"another timeline: {judge.show(e)} {line}, after {lines[block]}"
 
 
-def verdict(net: Net, counts: Callable[[Any], bool] = bool) -> bool:
-    """All of the judge's rules, and those above."""
+def history(net: Net) -> Any:
     net.stop()
-    h = judge.History(list(filter(counts, load(net.folder / "record.jsonl"))))
-    checks = dict(pages=pages, onward=onward, **judge.RULES)
+    return judge.History(load(net.folder / "record.jsonl"))
+
+
+def verdict(h: Any, **own: Callable[[Any], Iterator[str]]) -> bool:
+    """By the rules above, all of the judge's, and a case's own, which replace those of the same name."""
+    checks = dict(pages=pages, onward=onward, **judge.RULES) | own
     found = {name: list(dict.fromkeys(check(h))) for name, check in checks.items()}
     print(judge.figures(h), "pages:", sum("page" in e and e["status"] == 200 for e in h.http))
     for name, lines in found.items():

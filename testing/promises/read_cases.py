@@ -4,11 +4,11 @@ import random
 import shutil
 from time import sleep
 
-from acts import bring_back, each, finish, forge, load, restart_loop
+from acts import bring_back, each, finish, load, restart_loop, submit
 from clients import Producer, drain, read, watch_everything
 from fixes import move_api
-from net import Net, Server, at_once
-from pages import keep_archive, read_archive, read_pages, verdict
+from net import Net, Server, at_once, rules
+from pages import history, keep_archive, read_archive, read_pages, verdict
 
 
 def ask_for_stages(net: Net, servers: list[Server]) -> None:
@@ -28,6 +28,20 @@ def flicker(net: Net, servers: list[Server], until: float) -> None:
         victim.resume()
 
 
+def forge(net: Net) -> None:
+    """Blocks with wrong heads, handed in behind the lying APIs, until their backers are disabled."""
+    genesis = (net.folder / "genesis.json").read_text()
+    for liar in net.v[5:]:
+        genesis = genesis.replace(f"{net.host}:{liar.port - 50}", f"{net.host}:{liar.port}")
+    (net.folder / "allies.json").write_text(genesis)
+    net.register("forged")
+    sleep(20)
+    while not (net.ask(net.v[4], "/v1/status")["got"] or {}).get("disabled"):
+        options = "--head", net.rng.randbytes(32).hex(), "--backers", "5,6"
+        submit(net, "forged", rules.recipe(net.rng, 200000), *options, forged=True, genesis="allies.json")
+        sleep(1)
+
+
 def proven_stages(net: Net) -> bool:
     """One liar twists answers, one replays true proofs, and both back a forgery. Others fail too (P117)."""
     net.found({i: ["back-invalid"] for i in (5, 6)}, cuttable=[0])
@@ -35,8 +49,8 @@ def proven_stages(net: Net) -> bool:
     for liar, how in zip(net.v[5:], ([], ["late"]), strict=True):
         net.run("liar.py", net.host, move_api(liar), liar.port, *how)
     watch_everything(net)
-    for work in (read_pages, forge):
-        net.thread(work, net)
+    net.thread(read_pages, net)
+    forger = net.thread(forge, net)
     for servers in ([stranger, net.v[0]], [net.v[4]]):
         net.thread(ask_for_stages, net, servers)
     for turn in range(5):
@@ -48,7 +62,8 @@ def proven_stages(net: Net) -> bool:
         flicker(net, net.honest, net.now() + 8)
         sleep(6)
     drain(net, producers)
-    return verdict(net)
+    assert not forger.is_alive(), "the forgery was never thrown out"
+    return verdict(history(net))
 
 
 def archives(net: Net) -> bool:
@@ -87,7 +102,7 @@ def archives(net: Net) -> bool:
         p.due(2)
     drain(net, producers)
     each(read_archive, net.gateways)
-    return verdict(net)
+    return verdict(history(net))
 
 
 def move(net: Net, server: Server) -> None:
@@ -129,7 +144,7 @@ def movers(net: Net) -> bool:
     net.skip(0)
     each(Server.start, net.v + net.gateways)
     finish(net, producers)
-    return verdict(net)
+    return verdict(history(net))
 
 
 def stalling_leaders(net: Net) -> bool:
@@ -142,7 +157,7 @@ def stalling_leaders(net: Net) -> bool:
         for thread in [net.thread(flicker, net, net.honest[i::lanes], net.now() + for_s) for i in range(lanes)]:
             thread.join()
     drain(net, producers)
-    return verdict(net)
+    return verdict(history(net))
 
 
 def parcels(net: Net) -> bool:
@@ -159,7 +174,7 @@ def parcels(net: Net) -> bool:
         each(Server.resume, victims)
         each(Server.start, victims)
     drain(net, [producer])
-    return verdict(net)
+    return verdict(history(net))
 
 
 CASES = proven_stages, archives, movers, stalling_leaders, parcels

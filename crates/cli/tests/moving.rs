@@ -79,8 +79,12 @@ fn validators_and_clients_follow_signed_moves() {
     }
     expect_no_liar_to_hide_the_moves(&network);
     expect_a_gateway_to_start(&network);
-    let show = ["chain", "show", "toy", "--genesis=genesis.json"];
-    assert!(lattice().args(show).current_dir(network.dir.path()).status().unwrap().success());
+    // The second is bug 760.
+    for words in [["chain", "show", "toy"], ["change", "status", "--save=saved.json"]] {
+        let mut command = lattice();
+        command.args(words).arg("--genesis=genesis.json").current_dir(network.dir.path());
+        assert!(command.status().unwrap().success());
+    }
 }
 
 /// Bug 744. A liar has shown the client a location of its own that the relay chain never got.

@@ -49,6 +49,7 @@ pub fn run(Status { network, save }: &Status) -> anyhow::Result<()> {
     let (output, mut next) = (network.output(), Some(Client::new(network.validator_set()?)));
     tokio::runtime::Runtime::new()?.block_on(async {
         while let Some(client) = next {
+            client.learn_locations().await;
             let validator_set = client.validator_set();
             let ask = async |at| {
                 let info = client.change_at(at, "").await?;
