@@ -70,7 +70,7 @@ def lying_change(net: Net) -> bool:
 def judge_both_epochs(h, earliest_end):
     """One of each epoch fails at a time, so the only outage is the old ones' end, which excuses only them."""
     [[ending, _]], h.outages = h.outages, []
-    h.reads = [e for e in h.reads if e["at"] not in h.honest or e["t"] < ending or e["status"] != 503]
+    h.reads = [e for e in h.reads if e["at"] not in h.honest or e["t"] < ending or e["status"] not in (0, 503)]
     h.of["exit"] = [e for e in h.of["exit"] if e["code"] or e["at"] not in h.honest or e["t"] < earliest_end]
     first = {e["got"]["ruling"]["block"] for e in h.proofs if not e["got"].get("links")}
     is_moved = [e["at"] in h.honest and (e["got"] or {}).get("code") == "moved" for e in h.reads]

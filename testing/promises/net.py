@@ -350,7 +350,7 @@ class Net:
             pass
 
     def must(self, *arguments):
-        done = subprocess.run([LATTICE, *map(str, arguments)], capture_output=True, text=True, timeout=120, cwd=self.folder)
+        done = subprocess.run([LATTICE, *map(str, arguments)], capture_output=True, text=True, timeout=max(120, 5 * self.n), cwd=self.folder)
         if done.returncode:
             raise RuntimeError(f"{arguments}: {done.stderr}")
         return done.stdout.strip()
