@@ -2,6 +2,8 @@
 
 import random
 import shutil
+import subprocess
+import sys
 from time import sleep
 
 from acts import bring_back, each, finish, load, restart_loop, submit
@@ -105,16 +107,32 @@ def archives(net: Net) -> bool:
     return verdict(history(net))
 
 
-def move(net: Net, server: Server) -> None:
-    """As operating.md says."""
-    server.kill()
+def move(net: Net, server: Server, tells_first: bool = False) -> None:
+    """In either order that operating.md gives."""
+    if not tells_first:
+        server.kill()
     config, api = server.home / "config.toml", server.port
+    place = "--validator", f"{net.host}:{api + 900}", "--api", f"http://{net.host}:{api + 1000}"
+    net.must("move", "--config", config, *place)
+    server.kill()
     for port in (api, api - 100):
         config.write_text(config.read_text().replace(f":{port}", f":{port + 1000}"))
     server.port += 1000
-    place = "--validator", f"{net.host}:{server.port - 100}", "--api", f"http://{net.host}:{server.port}"
-    net.must("move", "--config", config, *place)
     server.start()
+
+
+def last_mover(net: Net) -> bool:
+    """The last of four stops before it tells the others, as they did."""
+    net.n = 4
+    net.found()
+    for server in net.v[:3]:
+        move(net, server)
+        sleep(5)
+    try:
+        move(net, net.v[3], "--control" in sys.argv)
+    except subprocess.TimeoutExpired:
+        return False
+    return True
 
 
 def movers(net: Net) -> bool:
@@ -138,7 +156,7 @@ def movers(net: Net) -> bool:
     bring_back(net.v + net.gateways)
     net.must("change", "status", "--genesis", net.genesis, "--save", "saved.json")
     shutil.copy(net.folder / "saved.json", net.genesis)
-    move(net, net.v[6])
+    move(net, net.v[6], tells_first=True)
     sleep(3)
     net.step("all restart, and nobody is where the validators' genesis says")
     net.skip(0)
@@ -177,4 +195,4 @@ def parcels(net: Net) -> bool:
     return verdict(history(net))
 
 
-CASES = proven_stages, archives, movers, stalling_leaders, parcels
+CASES = proven_stages, archives, movers, last_mover, stalling_leaders, parcels
