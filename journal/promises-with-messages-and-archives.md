@@ -28,7 +28,11 @@ All had seed 1. Up to eight shared seven cores with other work. The second build
 | | `deadlines` | 20,524 | 433 | 0.8 s | Held. |
 | | `retires`, second form | 18,767 | 527 | 2.0 s | **Failed** by its own mistake. The same record holds by the present rules. |
 | | `movers`, first form | | | | **Failed:** bug 761. |
-@@ROWS
+| | `archives` | 7,280 | 559 | 6.0 s | Held. |
+| | `final_is_unknown`, `lost_proof`, `lost_ruling` | | | | Held. |
+| | `expiry_after_an_outage`, `last_mover` | | | | Failed as they must: bugs 85 and 761. |
+| | `old_chunks` | | | | **Failed** before its fault: the second saving gave another id. |
+| | `movers`, `losses` | | | | Still running when this was written. |
 
 ## New cases that changed after they failed
 
@@ -39,4 +43,4 @@ In `movers` the last validator now tells the others before it stops. The order t
 
 ## What this does not show
 
-The new rules `pages` and `onward` noticed seven changes made to one record, but `tamper.py` does not have those. No archive lost power or was damaged. The new set of `lying_change` has a lying API, but no validator that lies to its peers.
+The new rules `pages` and `onward` noticed seven changes made to one record, but `tamper.py` does not have those. `parcels` has never run to its end. No archive lost power or was damaged. The new set of `lying_change` has a lying API, but no validator that lies to its peers.
