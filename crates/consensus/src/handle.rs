@@ -74,6 +74,7 @@ pub struct Shared {
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
+    pub is_starved: AtomicBool,
     pub is_overloaded: AtomicBool,
     pub started_at_genesis: AtomicBool,
     pub counters: Counters,
@@ -133,6 +134,7 @@ impl Shared {
             certified: Mutex::default(),
             unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
+            is_starved: AtomicBool::new(false),
             is_overloaded: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
             counters,
@@ -223,6 +225,11 @@ impl Consensus {
     /// A validator that is short of time itself gives the leaders more, sooner.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    }
+
+    /// A validator that is short of CPU itself gives the leaders more time, sooner.
+    pub fn set_starved(&self, is_starved: bool) {
+        self.shared.is_starved.store(is_starved, Ordering::Relaxed);
     }
 
     /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).

@@ -1,11 +1,12 @@
 //! How long a view of the relay chain may last.
 //!
 //! A hostile leader can make its own view fail, or succeed at the last moment, so neither may
-//! lengthen the deadline. Only two things do, and liars cannot bring about either alone:
+//! lengthen the deadline. Only three things do, and liars cannot bring about any alone:
 //!
 //! - The view goes on long after the deadline. By then every honest validator has voted to end it,
 //!   so one round of small votes is slow.
 //! - Far more views time out than there are likely to be liars among their leaders.
+//! - Views keep timing out while this validator is short of CPU itself.
 //!
 //! A hostile leader can also be quick where no honest one can. So in two of the counts below every
 //! view weighs the same, and the honest majority decides whether the deadline grows or falls.
@@ -16,6 +17,8 @@ use crate::Config;
 const TOLERATED_EXCESS: u32 = 15;
 /// The most views with no time to spare that are remembered. Each holds off one step of the fall.
 const TIGHT_VIEWS: u32 = 8;
+/// A starved validator tolerates only so many time-outs, for the first two steps of growth.
+const TOLERATED_WHEN_STARVED: u32 = 1;
 
 #[derive(Clone, Debug)]
 pub struct Deadline {
@@ -47,6 +50,17 @@ impl Deadline {
 
     pub fn ms(&self) -> u64 {
         self.current_ms
+    }
+
+    /// Like [`Self::observe`], for a validator that is short of CPU. The others probably are too, and each
+    /// view that fails wastes their work on its block and makes the next block larger.
+    pub fn observe_starved(&mut self, lasted_ms: u64, is_notarized: bool) {
+        let before_ms = self.current_ms;
+        self.observe(lasted_ms, is_notarized);
+        if lasted_ms >= before_ms && self.timeouts > TOLERATED_WHEN_STARVED {
+            let longer_ms = (before_ms * 3 / 2).min(self.shortest_ms * 9 / 4);
+            self.current_ms = self.current_ms.max(longer_ms);
+        }
     }
 
     /// Learns from a view that has ended. Returns whether the deadline became longer.
@@ -114,6 +128,17 @@ mod tests {
             let fits: Vec<_> = (0..500).map(|_| play(&mut deadline, needed_ms, round_ms)).collect();
             assert_eq!(fits.iter().filter(|fits| !**fits).count(), failures);
         }
+    }
+
+    /// Bug 560.
+    #[test]
+    fn short_of_cpu_it_grows_at_the_second_time_out_and_only_so_far() {
+        let mut deadline = deadline();
+        let after_each = [(); 6].map(|()| {
+            deadline.observe_starved(deadline.ms() + 500, false);
+            deadline.ms()
+        });
+        assert_eq!(after_each, [SHORTEST_MS, 2550, 3825, 3825, 3825, 3825]);
     }
 
     /// Honest blocks just miss the deadline, and every third leader lies and is quick.

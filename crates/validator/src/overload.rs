@@ -6,12 +6,13 @@
 pub struct Overload {
     span_ms: u64,
     until: u64,
+    starved_until: u64,
     late_at: Option<u64>,
 }
 
 impl Overload {
     pub fn new(span_ms: u64) -> Self {
-        Self { span_ms, until: 0, late_at: None }
+        Self { span_ms, until: 0, starved_until: 0, late_at: None }
     }
 
     /// Under overload some validator is always idle for a moment, and producers would find it, so
@@ -24,7 +25,13 @@ impl Overload {
     pub fn on_late_waking(&mut self, now: u64) {
         if self.late_at.replace(now).is_some_and(|before| now < before + self.span_ms) {
             self.on_sign(now);
+            self.starved_until = self.until;
         }
+    }
+
+    /// Whether it is short of CPU. A flood of disputes puts checks behind on any machine, but not this.
+    pub fn is_starved(&self, now: u64) -> bool {
+        now < self.starved_until
     }
 
     pub fn is_on(&self, now: u64) -> bool {
@@ -43,5 +50,7 @@ mod tests {
             overload.on_late_waking(now);
             assert_eq!(overload.is_on(now), is_on, "{now}");
         }
+        overload.on_sign(30_000);
+        assert!(overload.is_starved(30_000) && !overload.is_starved(31_000));
     }
 }

@@ -247,7 +247,9 @@ impl Fetch {
         let now = ctx.now;
         if let Some(source) = self.source {
             let most_ms = backers_turn_ms(ctx);
-            if now >= self.asked_at + ctx.link.bundle_latency.timeout_ms(&ctx.policy).min(most_ms) {
+            let least_ms = if ctx.is_starved() { ctx.policy.resend_ms } else { 0 };
+            let timeout_ms = ctx.link.bundle_latency.timeout_ms(&ctx.policy);
+            if now >= self.asked_at + timeout_ms.max(least_ms).min(most_ms) {
                 ctx.link.whole.was_late(self.header.bundle_bytes as usize, now);
                 self.blame(ctx, source);
                 self.next_source(ctx);
@@ -329,8 +331,9 @@ impl Fetch {
 
 /// A chain's backers can lengthen the time-out by answering ever later. Both must have had their
 /// turn, and left time for the chunks, before the block's first team is late.
+/// Among starved validators every answer is later than that, and hundreds of chunks would make it worse.
 fn backers_turn_ms(ctx: &Context) -> u64 {
-    ctx.policy.team_ms / 3
+    if ctx.is_starved() { ctx.policy.longest_timeout_ms } else { ctx.policy.team_ms / 3 }
 }
 
 #[cfg(test)]

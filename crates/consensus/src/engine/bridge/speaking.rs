@@ -104,14 +104,22 @@ impl<R: CryptoRng> Bridge<R> {
     }
 
     /// Learns from how long a view lasted, if this is the certificate that ends it.
-    fn adapt_deadline(&mut self, about: About, now_ms: u64) {
+    pub(super) fn adapt_deadline(&mut self, about: About, now_ms: u64) {
         let (view, entered_ms) = self.entered;
         let schedule = &mut *self.shared.schedule.lock();
         let deadline = &mut schedule.deadline;
         // A view that was cut short counts as a time-out, so too many of them end the hurry.
         let least_ms = if self.cut_short == view { deadline.ms() } else { 0 };
         let lasted_ms = least_ms.max(now_ms - entered_ms);
-        if about.view == view && deadline.observe(lasted_ms, about.kind != Kind::Nullify) {
+        let before_ms = deadline.ms();
+        if about.view == view {
+            let is_notarized = about.kind != Kind::Nullify;
+            match self.shared.is_starved.load(Relaxed) && now_ms - entered_ms >= before_ms {
+                true => deadline.observe_starved(lasted_ms, is_notarized),
+                false => _ = deadline.observe(lasted_ms, is_notarized),
+            }
+        }
+        if deadline.ms() > before_ms {
             self.shared.counters.stretches.inc();
             schedule.hurry.note_slow_network(view);
         }

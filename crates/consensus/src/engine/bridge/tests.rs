@@ -58,3 +58,20 @@ fn the_engine_is_given_a_sign_of_life_of_the_next_two_leaders() {
         }
     });
 }
+
+/// Bug 560. Every hurried view that fails counts as cut short, even at its deadline.
+#[test]
+fn hurried_views_that_time_out_lengthen_the_deadline_only_of_a_starved_validator() {
+    for is_starved in [false, true] {
+        run(bystander, async |shared, _| {
+            let mut bridge = bridge(shared.clone());
+            shared.is_starved.store(is_starved, Relaxed);
+            bridge.entered = (VIEW, 0);
+            for (view, now_ms) in [(VIEW, 2000), (VIEW + 1, 4000)] {
+                bridge.cut_short = view;
+                bridge.adapt_deadline(About { view, kind: Kind::Nullify, payload: None }, now_ms);
+            }
+            assert_eq!(shared.counters.stretches.get(), u64::from(is_starved));
+        });
+    }
+}

@@ -155,3 +155,19 @@ fn depots_are_shunned_ever_longer_until_they_complete_a_fetch() {
     asked(&mut h, &mut fetch, 0);
     assert!(rebuilds(&mut h, &mut fetch, &block, (&parcels, &[])) && h.ctx.link.shun_ms == 0);
 }
+
+/// Bug 560.
+#[test]
+fn a_starved_checker_takes_the_whole_bundle_and_gives_its_backer_time() {
+    for is_starved in [false, true] {
+        let (mut h, block, _) = start();
+        let now = h.ctx.now;
+        (0..=u8::from(is_starved)).for_each(|_| h.ctx.overload.on_late_waking(now));
+        assert_eq!(h.ctx.fetched_whole(68_000), is_starved);
+        let header = block.header.body.clone();
+        let mut fetch = Fetch::start(&mut h.ctx, header, Purpose::Approval, vec![99]);
+        h.sent();
+        let asks_holders = [1500, 3000].map(|ms| !asked(&mut h, &mut fetch, ms)[1].is_empty());
+        assert_eq!(asks_holders, [!is_starved, true]);
+    }
+}
