@@ -34,12 +34,15 @@ All had seed 1. Up to eight shared seven cores with other work. The second build
 | | `old_chunks` | | | | **Failed** before its fault: the second saving gave another id. |
 | | `movers`, `losses` | | | | Still running when this was written. |
 
-## New cases that changed after they failed
+## Cases that changed after they failed
 
 `retires` first used rules that know only one epoch. They compared the heights of two relay chains, and took a closed epoch's `moved` for a refusal to serve.
 Each relay chain is now judged by itself, and a new rule forbids `moved` for a bundle or proof that is owed. The second form blamed a validator for refusing a connection in the instant of its retirement.
 
 In `movers` the last validator now tells the others before it stops. The order that failed is the case `last_mover`, which must fail until bug 761 is fixed.
+
+`old_chunks` fooled `lattice submit` with a false tip, which it cannot do now that tips are proven. It signs the same header itself, with the first block's bundle. Its fault, times and assertion are unchanged.
+That signer lacked the header's new byte for mail.
 
 ## What this does not show
 

@@ -37,7 +37,7 @@ def signed(net, header):
     """The hex that a hand-in carries, signed with the key `a`. The nonce is the key itself, which spares the arithmetic of the curve."""
     hashes = lambda *names: b"".join(bytes.fromhex(header[name]) for name in names)
     body = text(header["chain"]) + struct.pack("<Q", header["number"]) + hashes("parent", "parent_head", "head", "rules")
-    body += struct.pack("<I", header["bundle_bytes"]) + hashes("chunk_root") + b"\0\0"  # No stated time, and one part.
+    body += struct.pack("<I", header["bundle_bytes"]) + hashes("chunk_root") + bytes(3)  # No stated time, one part, and no mail.
     genesis, public = bytes.fromhex(next(net.v[0].data.glob("belongs-to.*")).name.split(".")[1]), bytes.fromhex(net.keys["a"])
     number = lambda data: int.from_bytes(hashlib.sha512(data).digest(), "little")
     secret = number(bytes.fromhex(json.loads((net.folder / "a.key").read_text())["secret"])) % 2**254 // 8 * 8 + 2**254
