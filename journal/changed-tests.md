@@ -563,6 +563,11 @@ Each was changed after it failed. Nobody else has read these yet.
 | Three tests in `floods.rs` | Backers now ask for votes by themselves, a restart ends free votes, and repair waits for old votes. | Those asks are dropped, 40 s replace the restarts, and the flood of lookups begins after the wait. The counts are the same. |
 | `commitments_come_ahead_of_need_and_the_state_stays_small` | The state has a page of records. | It bounds that page apart. |
 
+## A third and a gateway's readiness
+
+`a_third_sets_neither_the_status_nor_the_readiness` failed once on a crowded machine. Its 199 liars answered a reader's nonce with a new relay block that all 600 had signed, which no third can do.
+It passed only if its reads ended within the 1.5 s before a gateway sends a nonce. The liars now have a genuine older proof, and the same assertions are held for 3 s.
+
 ## With bug 720
 
 Three tests demanded that the floor move at once after a stall of over a day, which is the bug. Each now lets the earlier votes lapse first, and asserts what it did before:

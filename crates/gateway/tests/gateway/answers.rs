@@ -128,10 +128,16 @@ async fn a_third_sets_neither_the_status_nor_the_readiness() {
         let status = NodeStatus { height, waiting_s, disabled, synced: true, ..Default::default() };
         Some(Json(status).into_response())
     };
+    // Without the others they can put no reader's nonce on the relay chain.
+    let old = validators.old_proof(&validators.chain.lock().clone()).into_body();
+    let old = axum::body::to_bytes(old, usize::MAX).await.unwrap();
     validators.script(move |at, path| match path {
         ["status"] if at < 199 => lie(),
         ["status"] => Some(Json(NodeStatus { height: 5, ..Default::default() }).into_response()),
-        ["chains", _, "proof"] if at >= 199 => no(Code::NotSynced),
+        ["chains", _, "proof"] if at < 199 => {
+            Some(([("content-type", "application/json")], old.clone()).into_response())
+        }
+        ["chains", _, "proof"] => no(Code::NotSynced),
         _ => None,
     });
     let gateway = validators.gateway().await;
@@ -140,6 +146,7 @@ async fn a_third_sets_neither_the_status_nor_the_readiness() {
         let (_, status) = gateway.get("/v1/status").await;
         let said = ["height", "waiting_s", "disabled", "synced"].map(|name| &status[name]);
         assert_eq!(said, [&json!(5), &json!(0.0), &json!([]), &json!(false)]);
+        tokio::time::sleep(Duration::from_millis(300)).await;
     }
     validators.script(move |at, path| lie().filter(|_| at < 199 && path == ["status"]));
     until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
