@@ -35,6 +35,20 @@ impl Client {
         self.in_any_epoch(read, crate::past::inherited).await
     }
 
+    /// What keeps a block off the relay chain. That has no proof, so it is the word of a third and one.
+    pub async fn waiting_for(&self, id: BlockId) -> Option<String> {
+        let path = &format!("/v1/blocks/{id}?{}", self.hint(Duration::ZERO));
+        let ask = |at| self.poll::<BlockStatus>(Size::Short, at, path, Duration::ZERO);
+        let mut voices = std::collections::BTreeMap::<_, usize>::new();
+        let judge = |said: Result<BlockStatus, Error>| {
+            let words = said.ok()?.waiting_for;
+            let count = voices.entry(words.clone()).or_default();
+            *count += 1;
+            (*count == self.certain()).then_some(words)?
+        };
+        self.survey(self.certain(), ask, judge).await
+    }
+
     /// A poll goes by any relay block that is recent by this machine's clock. A wrong clock costs it a nonce.
     async fn status_at(&self, at: ValidatorIndex, id: BlockId) -> Result<BlockStatus, Error> {
         let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
