@@ -563,6 +563,11 @@ Each was changed after it failed. Nobody else has read these yet.
 | Three tests in `floods.rs` | Backers now ask for votes by themselves, a restart ends free votes, and repair waits for old votes. | Those asks are dropped, 40 s replace the restarts, and the flood of lookups begins after the wait. The counts are the same. |
 | `commitments_come_ahead_of_need_and_the_state_stays_small` | The state has a page of records. | It bounds that page apart. |
 
+## Half of 600 denied a stage
+
+`liars_move_a_block_neither_forward_nor_back` failed once with `unknown-block`. Every other answer lied, so up to 300 of 600 denied the block, and sometimes 201 did so before a true proof had been verified.
+The lies now end with the 199th. Each of its two clients still gets one first.
+
 ## A third and a gateway's readiness
 
 `a_third_sets_neither_the_status_nor_the_readiness` failed once on a crowded machine. Its 199 liars answered a reader's nonce with a new relay block that all 600 had signed, which no third can do.

@@ -64,17 +64,17 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                     old
                 })
             };
-            let asked = AtomicUsize::new(0);
-            let first_lies = move |query: &str| match asked.fetch_add(1, Relaxed) % 2 {
-                0 => lie(query),
-                _ => Some(proof(query, truth)),
-            };
-            let first_lies = Arc::new(first_lies);
-            let [one, other] =
-                [first_lies.clone(), first_lies].map(|it| move |query: &str| it(query));
-            let client = client(one, other, Code::UnknownBlock);
-            for status in [client.block(id).await.unwrap(), client.hasty().block(id).await.unwrap()]
-            {
+            for is_hasty in [false, true] {
+                // Every other answer lies, from the first, until a third have.
+                let (asked, lie) = (AtomicUsize::new(0), lie.clone());
+                let answer = Arc::new(move |query: &str| match asked.fetch_add(1, Relaxed) {
+                    nth if nth % 2 == 0 && nth / 2 < usize::from(LIARS) => lie(query),
+                    _ => Some(proof(query, truth)),
+                });
+                let [one, other] = [answer.clone(), answer].map(|it| move |query: &str| it(query));
+                let client = client(one, other, Code::UnknownBlock);
+                let client = if is_hasty { client.hasty() } else { client };
+                let status = client.block(id).await.unwrap();
                 assert_eq!((status.stage, status.timeline), (truth, timeline(truth)));
             }
         }
