@@ -4,7 +4,7 @@ summary: "Shortened runs of the target's four simulated scenarios, and where a c
 
 # The target's scenarios in the simulator
 
-All have 600 validators and the files' seeds. Each is one run, and all were cut short, because the machine had two to twenty busy threads for each core. Figures are p99 seconds.
+All have 600 validators and the files' seeds. Each is one run, and all but the outage were cut short, because the machine had two to twenty busy threads for each core. Figures are p99 seconds.
 
 | scenario | played | fast | heavy | standard | quiet | longest |
 |---|---|---|---|---|---|---|
@@ -12,6 +12,8 @@ All have 600 validators and the files' seeds. Each is one run, and all were cut 
 | the next leader collects votes | 8 s | 2.49 | 4.85 | 6.09 | 2.62 | 6.1 |
 | and [more checkers for long runs](late-and-slow-checkers.md), and parcels | 8 s | 2.42 | 4.45 | 5.29 | 2.29 | 5.3 |
 | its limits | 60 s | 2.5 | 7 | 5.5 | 2.5 | 12 |
+| `full-target-outage`, before late approvals were expected; 112 CPU-minutes, 23 GB | 72 s | 3.11 | 4.37 | 5.18 | 3.09 | 6.3 |
+| its limits | 72 s | 4 | 10 | 8 | 4 | |
 | `full-target-attack`, before late approvals were expected | 30 s | 7.6 | 10.5 | 7.7 | 7.9 | 10.5 |
 | its limits | 90 s | 10 | 20 | 16 | 10 | 40 |
 | `full-target-worst`, on 1496c9eb | 36 s | 12.0 | 11.7 | 11.3 | 10.1 | 13.5 |
