@@ -46,7 +46,10 @@ impl JobRunner {
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
                 // Nothing is pruned during a stall, so a long one must bring nothing new.
-                let is_stalled = lead_ms.max(shared.freshness.still_ms()) > relay_lag_ms(params);
+                // The wall clock tells how long it lasted before this run, but not that there is one.
+                let still_ms = shared.freshness.still_ms();
+                let is_stalled =
+                    still_ms > params.stall_ms() && lead_ms.max(still_ms) > relay_lag_ms(params);
                 let held = match new {
                     _ if is_stalled && self.handle.state().height() > 0 => None,
                     Some(new) => {
