@@ -3,7 +3,7 @@
 Each file records one decision: the problem, the options with their figures, and our wrong guesses. A file
 describes the code as it was then, and we do not rewrite it when the code moves on. [The documents](../docs) describe
 the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
-[the glossary](../docs/glossary.md) translates them.
+[one page](older-words.md) translates them.
 
 [`journal/index.py`](index.py) writes this page from the files, so edit those and run it.
 
@@ -11,28 +11,43 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | the decision | since then |
 |---|---|---|
+| [a-real-day](a-real-day.md) | Proofs age by the relay chain's horizon, and the store's index is packed so that a day of it fits in memory. |  |
+| [a-second-verifier](a-second-verifier.md) | A second verifier, in JavaScript |  |
 | [blocks-in-parts](blocks-in-parts.md) | Blocks in parts |  |
+| [broken-minutes](broken-minutes.md) | Runs on real processes that broke the 60 s, up to the first release |  |
 | [carry-over](carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
 | [changing-validators](changing-validators.md) | A set of validators never changes: it founds a successor |  |
 | [compiled-runs](compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
 | [confined-workers](confined-workers.md) | Rules run in long-lived, confined processes |  |
+| [cpu-fifth-round](cpu-fifth-round.md) | A host with hundreds of validators batches its work, and a small network skips its collectors |  |
 | [cpu-fourth-round](cpu-fourth-round.md) | Among 600 validators on one machine, waking threads costs more than any computation but pairings |  |
 | [cpu-third-round](cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
 | [current-reads](current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
 | [declared-time-in-the-header](declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
 | [fetching-together](fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
+| [full-load-fourth-round](full-load-fourth-round.md) | What bounds the wait on many machines, after credits, compiled runs and summed approvals |  |
+| [full-target](full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
 | [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
+| [history-and-archives](history-and-archives.md) | History, archives and receipts |  |
 | [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
-| [hurried-views](hurried-views.md) | A shorter deadline after a time-out halves what stalling leaders cost, but is not safe yet |  |
+| [hurried-views](hurried-views.md) | A majority's complaints end a stalled view early, where a shorter deadline was not safe |  |
+| [joined-disputes](joined-disputes.md) | An accusation of an approved block still disputes all of its chain's approved blocks. Joining none would spare only a fifth of the workers. |  |
 | [lapses](lapses.md) | A block lapses when two thirds call it late, and each validator protects the others by itself |  |
+| [late-and-slow-checkers](late-and-slow-checkers.md) | Collectors plan a long run without the slowest checkers, and replace fewer no-shows while approvals still come. |  |
+| [messages](messages.md) | Messages: the receiver carries the proof |  |
 | [metered-modules](metered-modules.md) | A module counts its own fuel and stack |  |
 | [no-shows](no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
+| [older-words](older-words.md) | Words that only older pages use |  |
 | [one-credit](one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
+| [one-run](one-run.md) | Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds. |  |
 | [outside-results-by-promise](outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
+| [parcels](parcels.md) | Small blocks are fetched as parcels from depots, and large ones still from their holders |  |
 | [peers-rebuild](peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
 | [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
 | [promises-under-ticks-and-epochs](promises-under-ticks-and-epochs.md) | The promises, checked from outside under ticks, lapses and epochs |  |
+| [promises-with-messages-and-archives](promises-with-messages-and-archives.md) | The promises with messages, archives and proven stages |  |
+| [proven-stages](proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
 | [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
 | [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses | **Landed** as [one credit](one-credit.md), with another rule for backers. |
 | [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
@@ -40,6 +55,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
 | [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
+| [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
 
 ## The first round, up to commit f62fe12
 
@@ -269,7 +285,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
 | [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
 | [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | **fixed in part** |
+| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | fixed |
 | [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
 | [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
@@ -376,12 +392,12 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | fixed |
 | [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | fixed |
 | [357](bug-357-unsealing-twice.md) | `change unseal` failed if it had been killed with its work done. | fixed |
-| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | **open** |
+| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | fixed |
 | [359](bug-359-an-unmeasured-chain-again.md) | A backer again kept out a cheap chain that it had not measured. | fixed |
 | [360](bug-360-long-blocks-on-slow-machines.md) | On far slower machines, the chains with the longest blocks get least. | **open** |
 | [361](bug-361-a-slow-relay-chain.md) | Credits came back before a slow relay chain could show what they let in. | fixed |
-| [380](bug-380-late-lapses.md) | A block that overruns can be pending for over a minute. | **open** |
-| [381](bug-381-time-to-start.md) | A block gets more time to start than the registrar counts. | **open** |
+| [380](bug-380-late-lapses.md) | A block that overruns can be pending for over a minute. | **fixed in part** |
+| [381](bug-381-time-to-start.md) | A block gets more time to start than the registrar counts. | fixed |
 | [400](bug-400-an-old-queue-called-damaged.md) | A gateway called the first release's queue damaged. | fixed |
 | [440](bug-440-six-hundred-misses-its-limit.md) | The drills `six-hundred` and `mixed` miss their limits. | **open** |
 | [460](bug-460-no-help-after-a-replay.md) | A new disk that replayed the relay chain asked nobody for help, and rebuilt every block by itself. | fixed |
@@ -389,9 +405,24 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [501](bug-501-too-late-to-join.md) | An absent validator could not join once the old ones were off. | fixed |
 | [502](bug-502-a-crossing-waited-for-denials.md) | A block could not cross until the earlier epochs had denied it. | fixed |
 | [503](bug-503-waits-across-two-changes.md) | On an overloaded host, blocks wait over 60 s across two changes of validators. | **open** |
-| [504](bug-504-an-old-id-gets-no-answer.md) | After a change of validators, a wiped gateway may give no answer for an old id. | **open** |
+| [504](bug-504-an-old-id-gets-no-answer.md) | After a change of validators, a wiped gateway could give no answer for an old id. | fixed |
 | [520](bug-520-orphaned-by-a-twin.md) | A block was called orphaned because its parent's twin was final. | fixed |
 | [521](bug-521-no-record-while-a-holder-is-paused.md) | A new disk was done without a saved block whose other holders were too slow to make its record. | fixed |
 | [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | **fixed in part** |
 | [541](bug-541-a-stall-ends-the-wait.md) | A stall ended the wait of an order. | fixed |
 | [542](bug-542-a-stall-that-is-run-through.md) | Validators that ran through a stall voted for its whole length before the votes from before it had lapsed. | fixed |
+| [560](bug-560-a-thousand-short-of-cpu.md) | A thousand validators that are short of CPU break the 60 s under attack. | **open** |
+| [600](bug-600-the-same-silent-peer.md) | A validator that was catching up waited ever longer for the same silent peer. | fixed |
+| [601](bug-601-an-overwritten-vote.md) | A mended forger's next vote replaced the one that a bare quorum needed. | fixed |
+| [620](bug-620-a-tiny-hand-in-waits.md) | On slow machines, a tiny block waited behind costly hand-ins. | fixed |
+| [640](bug-640-a-forged-snapshot-panics.md) | A forged snapshot could stop a validator that was catching up. | fixed |
+| [641](bug-641-lists-of-junk.md) | A producer and one liar could keep a new disk from being done for hours. | fixed |
+| [660](bug-660-received-with-a-final-twin.md) | Just after a start, a gateway called a block `received` whose twin was final. | fixed |
+| [720](bug-720-a-stall-of-over-a-day.md) | After a stall of over a day, a block could be included whose chunks were gone. | fixed |
+| [740](bug-740-an-unwanted-mailbox.md) | A producer could give any chain a mailbox. | fixed |
+| [741](bug-741-a-sudden-slowing-in-a-hurry.md) | The patience learned only from blocks that came in time, so quick liars kept it too short. | **open** |
+| [742](bug-742-retirement-deleted-too-much.md) | A retiring validator deleted whatever else was in its folder. | fixed |
+| [743](bug-743-no-stage-in-the-first-release.md) | After a carry-over, no old block had a status. | fixed |
+| [744](bug-744-a-liar-hides-moves.md) | One liar could hide every move from a client. | fixed |
+| [760](bug-760-change-status-after-moves.md) | `lattice change status` did not follow moves. | fixed |
+| [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | **open** |
