@@ -563,10 +563,10 @@ Each was changed after it failed. Nobody else has read these yet.
 | Three tests in `floods.rs` | Backers now ask for votes by themselves, a restart ends free votes, and repair waits for old votes. | Those asks are dropped, 40 s replace the restarts, and the flood of lookups begins after the wait. The counts are the same. |
 | `commitments_come_ahead_of_need_and_the_state_stays_small` | The state has a page of records. | It bounds that page apart. |
 
-## Half of 600 denied a stage
+## Every validator denied a stage
 
-`liars_move_a_block_neither_forward_nor_back` failed once with `unknown-block`. Every other answer lied, so up to 300 of 600 denied the block, and sometimes 201 did so before a true proof had been verified.
-The lies now end with the 199th. Each of its two clients still gets one first.
+`liars_move_a_block_neither_forward_nor_back` failed with `unknown-block`. Every other *answer* lied. A hasty client asks each validator twice, without and with a nonce, so every validator that it asked lied to it.
+Our first guess was that over a third had denied in a race, and a cap of 199 lies changed nothing. Now every other *validator* lies, up to 199, and each of the two clients meets a liar first. The assertion is unchanged.
 
 ## A third and a gateway's readiness
 

@@ -11,6 +11,7 @@ use lattice_client::{
 };
 use lattice_protocol::{Candidate, Entry, Place, PlaceWitness, StageProof, Timeline};
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -65,14 +66,18 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                 })
             };
             for is_hasty in [false, true] {
-                // Every other answer lies, from the first, until a third have.
-                let (asked, lie) = (AtomicUsize::new(0), lie.clone());
-                let answer = Arc::new(move |query: &str| match asked.fetch_add(1, Relaxed) {
-                    nth if nth % 2 == 0 && nth / 2 < usize::from(LIARS) => lie(query),
-                    _ => Some(proof(query, truth)),
+                // Every other validator that is asked lies, from the first, until a third do.
+                let (ranks, lie) = (parking_lot::Mutex::new(BTreeMap::new()), lie.clone());
+                let client = NETWORK.bare_client(move |request| {
+                    let mut ranks = ranks.lock();
+                    let next = ranks.len();
+                    let rank = *ranks.entry(request.to).or_insert(next);
+                    let (delay, answer) = match rank % 2 == 0 && rank / 2 < usize::from(LIARS) {
+                        true => (ROUND_TRIP / 10, lie(&request.query)),
+                        false => (ROUND_TRIP, Some(proof(&request.query, truth))),
+                    };
+                    after(delay, answer.map(Json).ok_or(Code::UnknownBlock.because("no")))
                 });
-                let [one, other] = [answer.clone(), answer].map(|it| move |query: &str| it(query));
-                let client = client(one, other, Code::UnknownBlock);
                 let client = if is_hasty { client.hasty() } else { client };
                 let status = client.block(id).await.unwrap();
                 assert_eq!((status.stage, status.timeline), (truth, timeline(truth)));
