@@ -567,6 +567,7 @@ Each was changed after it failed. Nobody else has read these yet.
 
 `liars_move_a_block_neither_forward_nor_back` failed with `unknown-block`. Every other *answer* lied. A hasty client asks each validator twice, without and with a nonce, so every validator that it asked lied to it.
 Our first guess was that over a third had denied in a race, and a cap of 199 lies changed nothing. Now every other *validator* lies, up to 199, and each of the two clients meets a liar first. The assertion is unchanged.
+A second reader saw that a client then meets only one liar. So `one_proof_outweighs_a_third_who_are_all_asked_first` has it meet all 199, and compares the whole status.
 
 ## A third and a gateway's readiness
 

@@ -7,10 +7,11 @@ use axum::{
 };
 use lattice_client::{
     Client, Code, Draft, Error,
-    wire::{HandInStep, Stage},
+    wire::{BlockStatus, HandInStep, Stage},
 };
 use lattice_protocol::{Candidate, Entry, Place, PlaceWitness, StageProof, Timeline};
 use std::{
+    cmp::Ordering::{Equal, Greater, Less},
     collections::BTreeMap,
     sync::{
         Arc,
@@ -50,6 +51,13 @@ fn client(
     })
 }
 
+/// How many other validators were asked before this one first was.
+fn rank(asked: &parking_lot::Mutex<BTreeMap<u16, usize>>, validator: u16) -> usize {
+    let mut asked = asked.lock();
+    let next = asked.len();
+    *asked.entry(validator).or_insert(next)
+}
+
 /// The liars show another stage by an old proof, or put it into a current one.
 #[tokio::test(start_paused = true)]
 #[ignore = "slow"]
@@ -69,13 +77,12 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                 // Every other validator that is asked lies, from the first, until a third do.
                 let (ranks, lie) = (parking_lot::Mutex::new(BTreeMap::new()), lie.clone());
                 let client = NETWORK.bare_client(move |request| {
-                    let mut ranks = ranks.lock();
-                    let next = ranks.len();
-                    let rank = *ranks.entry(request.to).or_insert(next);
-                    let (delay, answer) = match rank % 2 == 0 && rank / 2 < usize::from(LIARS) {
-                        true => (ROUND_TRIP / 10, lie(&request.query)),
-                        false => (ROUND_TRIP, Some(proof(&request.query, truth))),
-                    };
+                    let rank = rank(&ranks, request.to);
+                    let (delay, answer) =
+                        match rank.is_multiple_of(2) && rank / 2 < usize::from(LIARS) {
+                            true => (ROUND_TRIP / 10, lie(&request.query)),
+                            false => (ROUND_TRIP, Some(proof(&request.query, truth))),
+                        };
                     after(delay, answer.map(Json).ok_or(Code::UnknownBlock.because("no")))
                 });
                 let client = if is_hasty { client.hasty() } else { client };
@@ -83,6 +90,25 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                 assert_eq!((status.stage, status.timeline), (truth, timeline(truth)));
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_proof_outweighs_a_third_who_are_all_asked_first() {
+    for lie in [None, Some(proof("", Stage::Received))] {
+        let asked = parking_lot::Mutex::new(BTreeMap::new());
+        let client = NETWORK.bare_client(move |request| {
+            let answer = match rank(&asked, request.to).cmp(&LIARS.into()) {
+                Less => lie.clone().ok_or(Code::UnknownBlock),
+                Equal => Ok(proof(&request.query, Stage::Included)),
+                Greater => Err(Code::Busy),
+            };
+            after(ROUND_TRIP, answer.map(Json).map_err(|code| code.because("no")))
+        });
+        let (header, two_thirds) =
+            (draft().header.body, NETWORK.validator_set.thresholds().two_thirds());
+        let truth = BlockStatus::pending(&header, timeline(Stage::Included).unwrap(), two_thirds);
+        assert_eq!(client.block(header.id()).await.unwrap(), truth);
     }
 }
 
