@@ -424,5 +424,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [742](bug-742-retirement-deleted-too-much.md) | A retiring validator deleted whatever else was in its folder. | fixed |
 | [743](bug-743-no-stage-in-the-first-release.md) | After a carry-over, no old block had a status. | fixed |
 | [744](bug-744-a-liar-hides-moves.md) | One liar could hide every move from a client. | fixed |
+| [745](bug-745-liars-on-starved-hosts.md) | On hosts that are short of CPU, liars can use the longer waits. | **open** |
+| [746](bug-746-a-cut-list-denies.md) | A list that was cut at 4,096 chunks still denies what it leaves out. | **open** |
 | [760](bug-760-change-status-after-moves.md) | `lattice change status` did not follow moves. | fixed |
 | [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | **open** |
