@@ -40,7 +40,7 @@ Each row is one simulated run, in seconds. The limits are 50, 59 and 35. Any cha
 
 ## Tests
 
-`thin_links_keeps_its_limits` in `sim/late_scenarios` plays the file with slow start. Each fix also has a unit test, which [the mechanisms](../docs/mechanisms.md) name.
+`thin_links_keeps_its_limits` in `sim/late_scenarios` plays the file with slow start. Each fix also has a unit test, which [the mechanisms](../experiments/mechanisms/mechanisms.md) name.
 That run makes bundles twelve times smaller, and so fetches more of them whole than real processes would. It overstates the second cause for 100 validators, though not for 600.
 
 ## Cost

@@ -32,7 +32,7 @@ The record of the 60 s now includes the attacks on real processes, and its figur
 
 ## The switches
 
-The patch that switches each mechanism off no longer applied, so nobody could check [the table](../docs/mechanisms.md). It is ported, and 15 rows have a new switch. The replay found that four tests no longer missed their mechanism.
+The patch that switches each mechanism off no longer applied, so nobody could check [the table](../experiments/mechanisms/mechanisms.md). It is ported, and 15 rows have a new switch. The replay found that four tests no longer missed their mechanism.
 
 - The test of `parents_first` passed without it. The row has a new test, which tries several orders of senders.
 - Three mechanisms for clocks are now covered for by a newer one. Their rows switch both off.

@@ -7,7 +7,7 @@ summary: "Each hint, defence and retry has a test that fails without it, and thr
 
 A review found that half of 55 mechanisms could be switched off with no test failing. Nobody dares to delete such code,
 and nobody notices when it breaks. So we gave a switch to about 340 hints, defences and retries, and ran the tests of their
-crates with each one off. Over a third had no test there. [The table](../docs/mechanisms.md) has the result.
+crates with each one off. Over a third had no test there. [The table](../experiments/mechanisms/mechanisms.md) has the result.
 
 ## The options
 

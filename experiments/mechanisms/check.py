@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks each row of docs/mechanisms.md: its test passes, and fails with the mechanism switched off."""
+"""Checks each row of mechanisms.md: its test passes, and fails with the mechanism switched off."""
 
 import json
 import os

@@ -23,7 +23,7 @@ fn every_planted_bug_still_finds_its_line() {
     assert!(quoted >= 12);
 }
 
-/// `docs/mechanisms.md` says that each mechanism was switched off by this patch, to show its test.
+/// The table in `experiments/mechanisms` says that this patch switches each mechanism off.
 #[test]
 #[ignore = "nearly every change moves a quoted line, so the long tier runs it"]
 fn the_switches_of_the_mechanisms_still_find_their_lines() {
