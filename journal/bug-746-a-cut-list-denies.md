@@ -1,6 +1,20 @@
-# Bug 746: A list that was cut at 4,096 chunks still denies what it leaves out
+---
+summary: "One chain's flood could push another chain's stored block off the lists that a new disk goes by."
+---
 
-**Open.** It was found by reading, and has no test.
+# Bug 746: A flood could push another chain's block off a holder's list
 
-Since the fix of bug 641, a peer's list of chunks without a record counts as a denial of every other block. With a full third lying, a flood at one honest holder can push a stored block off its list.
-A new disk then gives that block up. It must be a block that has neither been included nor got a held record, so no client has heard `saved` of it. A full list should deny nothing.
+**Fixed.** It was found by reading, and no release had it.
+
+**The cause.** A holder lists its newest 4,096 chunks without a record. Since [bug 641](bug-641-lists-of-junk.md), a list also denies what it leaves out.
+So one chain's flood could make a new disk give up another chain's stored block. The same order chose the 2,048 votes of a tick, so the flood could also keep that block from getting its record.
+It had to be a block that was never included, so no client had heard `saved` of it.
+
+**The fix.** The chains take turns in that order, each with its newest block first. A flood then displaces only its own chain's blocks.
+
+**Our first plan was wrong.** It was that a full list should deny nothing. But whoever can flood one holder can flood all, and then no list names the block, so it is lost all the same.
+The plan would also have brought back bug 641.
+
+**What remains.** A chain can push its own blocks off. If 300 chains flood at once, each keeps its newest 13. After a restart the earlier chunks share one turn, until a vote has read their headers.
+
+**The test** is `a_flood_displaces_only_its_own_chains_oldest_blocks`.

@@ -53,8 +53,11 @@ impl JobRunner {
                 let held = match new {
                     _ if is_stalled && self.handle.state().height() > 0 => None,
                     Some(new) => {
-                        let held = self.hold(new.0, new.1, until).await?;
-                        held.inspect(|_| chunks.index.unrecorded.note(block, until - SPARE_TICKS))
+                        let chain = new.0.body.chain.clone();
+                        self.hold(new.0, new.1, until).await?.inspect(|_| {
+                            chunks.index.unrecorded.note(block, until - SPARE_TICKS);
+                            chunks.index.unrecorded.set_chain(&block, &chain);
+                        })
                     }
                     None => chunks.confirm(block, until).await?,
                 };

@@ -7,48 +7,72 @@ use crate::disk::{
     chunks::{Chunks, SPARE_TICKS},
     index::ChunkIndex,
 };
-use lattice_protocol::BlockId;
+use lattice_protocol::{BlockId, ChainName};
 use lattice_relay::Record;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-/// Each tick the list is cut to the newest so many. That is minutes of every chain's highest rate.
+/// Each tick the list is cut to the first so many. That is minutes of every chain's highest rate.
 const MOST_BLOCKS: usize = 1 << 16;
 const LISTED_AT_ONCE: usize = 4096;
 
-/// Each with the tick in which its chain last paid for its chunk.
 #[derive(Default)]
-pub struct Unrecorded(Mutex<BTreeMap<BlockId, u64>>);
+struct Saving {
+    /// In which its chain last paid for its chunk.
+    tick: u64,
+    /// Unknown for a chunk of an earlier run or from repair, until it is read for a vote.
+    chain: Option<ChainName>,
+}
+
+#[derive(Default)]
+pub struct Unrecorded(Mutex<BTreeMap<BlockId, Saving>>);
 
 impl Unrecorded {
     pub fn note(&self, block: BlockId, tick: u64) {
-        self.0.lock().entry(block).and_modify(|old| *old = tick.max(*old)).or_insert(tick);
+        let mut all = self.0.lock();
+        let saving = all.entry(block).or_default();
+        saving.tick = saving.tick.max(tick);
+    }
+
+    pub fn set_chain(&self, block: &BlockId, chain: &ChainName) {
+        if let Some(saving) = self.0.lock().get_mut(block) {
+            saving.chain = Some(chain.clone());
+        }
     }
 
     pub fn strike_out(&self, records: &[Record]) {
         let mut all = self.0.lock();
         for Record { block, tick, .. } in records {
-            if all.get(block).is_some_and(|saved| saved <= tick) {
+            if all.get(block).is_some_and(|saving| saving.tick <= *tick) {
                 all.remove(block);
             }
         }
     }
 
-    /// Drops those that `is_wanted` rejects, and gives the others with their ticks, newest first.
+    /// Drops those that `is_wanted` rejects, and gives the others with their ticks. Every caller cuts
+    /// the list, so the chains take turns, each with its newest first: a flood displaces only its own chain.
     pub fn sift(&self, is_wanted: impl Fn(&BlockId) -> bool) -> Vec<(u64, BlockId)> {
         let mut all = self.0.lock();
         all.retain(|block, _| is_wanted(block));
-        let mut newest = Vec::from_iter(all.iter().map(|(block, tick)| (*tick, *block)));
-        newest.sort_unstable_by(|a, b| b.cmp(a));
-        for (_, block) in newest.split_off(newest.len().min(MOST_BLOCKS)) {
+        let mut by_chain = BTreeMap::<_, Vec<_>>::new();
+        for (block, saving) in all.iter() {
+            by_chain.entry(&saving.chain).or_default().push(Reverse((saving.tick, *block)));
+        }
+        let mut turns = Vec::from_iter(by_chain.into_values().flat_map(|mut blocks| {
+            blocks.sort_unstable();
+            blocks.into_iter().enumerate()
+        }));
+        turns.sort_unstable();
+        let mut list = Vec::from_iter(turns.into_iter().map(|(_, Reverse(block))| block));
+        for (_, block) in list.split_off(list.len().min(MOST_BLOCKS)) {
             all.remove(&block);
         }
-        newest
+        list
     }
 }
 
 impl ChunkIndex {
-    /// Each with the tick of its saving, newest first.
+    /// Each with the tick of its saving, in the order of [`Unrecorded::sift`].
     pub fn unrecorded_blocks(&self) -> Vec<(u64, BlockId)> {
         self.unrecorded.sift(|block| self.is_or_was_here(block) && !self.is_final(block))
     }
@@ -71,5 +95,34 @@ impl Chunks {
             before = next;
             commonware_runtime::reschedule().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn block(number: usize) -> BlockId {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&(number as u64).to_be_bytes());
+        BlockId(id)
+    }
+
+    /// Bug 746.
+    #[test]
+    fn a_flood_displaces_only_its_own_chains_oldest_blocks() {
+        let unrecorded = Unrecorded::default();
+        let [quiet, flooding] = ["quiet", "flooding"].map(|name| name.parse().unwrap());
+        // Block 0 is of an earlier run, and block 1 the quiet chain's. All of the flood is newer.
+        unrecorded.note(block(0), 0);
+        let last = MOST_BLOCKS + 9;
+        for number in 1..=last {
+            unrecorded.note(block(number), number as u64);
+            unrecorded.set_chain(&block(number), if number == 1 { &quiet } else { &flooding });
+        }
+        let expected = [last, 1, 0].into_iter().chain((12..last).rev());
+        let expected = Vec::from_iter(expected.map(|number| (number as u64, block(number))));
+        assert!(unrecorded.sift(|_| true) == expected);
+        assert_eq!(unrecorded.0.lock().len(), MOST_BLOCKS);
     }
 }

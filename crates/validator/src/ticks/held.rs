@@ -72,9 +72,12 @@ impl HeldVotes {
 impl JobRunner {
     pub async fn read_held(&self, mut blocks: Vec<BlockId>) -> Done {
         let (rest, mut held) = (blocks.split_off(blocks.len().min(READ_AT_ONCE)), Vec::new());
+        let chunks = &self.handle.0.chunks;
         for block in blocks {
-            let stored = self.handle.0.chunks.read(&block).await;
-            held.extend(stored.map(|stored| (stored.header.body.chain, block)));
+            if let Some(stored) = chunks.read(&block).await {
+                chunks.index.unrecorded.set_chain(&block, &stored.header.body.chain);
+                held.push((stored.header.body.chain, block));
+            }
         }
         Done::HeldRead(held, rest)
     }

@@ -12,7 +12,7 @@ use lattice_net::To;
 use lattice_protocol::{BlockId, Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The newest so many. That is minutes of every chain's highest rate.
+/// The chains take turns in it. That is minutes of every chain's highest rate.
 const MOST_LISTED: usize = 4096;
 /// Of each list.
 const TRIED_AT_ONCE: usize = 2;
