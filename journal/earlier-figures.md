@@ -206,7 +206,7 @@ None of those stops a real machine. These do, in this order:
 ## Commit 730715e, on many machines
 
 Each row is one shortened run of 730715e on 245 virtual machines of 4 cores, whose speeds differ by a factor of two and whose tunnels use the same cores.
-The figures of 53d84b8 are from other such machines. Every promise held. [drills.md](../docs/drills.md#on-many-machines) has the commands.
+The figures of 53d84b8 are from other such machines. Every promise held. [The manual](../docs/testing.md#on-many-machines) has the commands.
 
 | scenario | p99 at 53d84b8 | p99 | target | longest | checks | cores | Mbit/s |
 |---|---|---|---|---|---|---|---|

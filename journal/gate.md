@@ -7,7 +7,7 @@ summary: "CI fails a change that makes the simulated wait or work worse, and sim
 
 For a whole round the wait did not improve, and nobody noticed: `full-healthy` gave a p99 of 3.95 s at f62fe12 and
 4.14 s at 53d84b8. Drills are too noisy and too large to run for each change. The simulator's figures depend only on
-the code, so [CI now compares them](../docs/simulator.md#the-gate) with recorded ones.
+the code, so [CI now compares them](../docs/testing.md#the-gate) with recorded ones.
 
 ## Slow start
 

@@ -6,7 +6,7 @@ summary: "The simulator searches for stalls by itself. It finds four of five pla
 # A liar that nobody scripted
 
 Two reviews found stalls that none of our scripted liars could cause, and random seeds allowed a block 120 s, so they could
-not fail the promise of 60. Seeds now fail at 60 s, and [a search](../docs/search.md) looks for the liars' best strategy.
+not fail the promise of 60. Seeds now fail at 60 s, and [a search](../docs/testing.md#the-search) looks for the liars' best strategy.
 The aim was that it finds five of the stalls of commit 53d84b8. **On that commit it found one.**
 
 ## Choices

@@ -1,6 +1,6 @@
 # The simulator charges the event loop by counting, and plays large runs on many threads
 
-[docs/simulator.md](../docs/simulator.md) says how to use it. Real times are from a machine with two or three busy threads for each core, unless it says otherwise.
+[The manual](../docs/testing.md#the-simulator) says how to use it. Real times are from a machine with two or three busy threads for each core, unless it says otherwise.
 
 ## The problem
 

@@ -54,6 +54,12 @@ We had guessed that checkers were waiting for absent holders of chunks, and then
 
 ## What changed
 
-The simulator has `--slow-hosts`, `--stay-warm` and `--drill-clock`, and [its page](../docs/simulator.md#like-the-real-machines)
-gives the command. They are options, so the gate does not depend on a guess. The figures above come from a first form of them,
+The simulator has `--slow-hosts`, `--stay-warm` and `--drill-clock`.
+They are options, so the gate does not depend on a guess. The figures above come from a first form of them,
 on the validator of 53d84b8. What is left for the system is the deadline of a leader who has failed, and the wait for the last few checkers.
+
+With a machine for each validator the p99 is about a second too good. At a6616fb, this command came within 0.5 s of our 250 machines of 4 cores.
+It plays two bursts, in three minutes and 11 GB.
+
+    lattice-sim --quick --scenario scenarios/full-reference.toml --slow-start --scale 12 --duration-s 7 --drill-clock \
+        --hosts 250 --cores 4 --checkers 2 --message-us 80 --slow-hosts 16

@@ -1,5 +1,5 @@
 //! Hostile answers to the client, and hostile requests to the gateway, over real sockets.
-//! `docs/simulator.md` says how to run these for longer.
+//! `docs/testing.md` says how to run these for longer.
 
 mod answers;
 mod delays;

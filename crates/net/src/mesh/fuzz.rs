@@ -1,4 +1,4 @@
-//! Mutated handshakes, records and frames. `docs/simulator.md` says how to run it for longer.
+//! Mutated handshakes, records and frames. `docs/testing.md` says how to run it for longer.
 
 use super::{
     Config, MeshMetrics, Shared,
