@@ -3,6 +3,8 @@
 //! A liar can begin a long answer to each request and never end it, and a gateway may have thousands
 //! of requests open. So only a short answer is read freely. A longer one waits for its validator's
 //! turn, and meanwhile stays in the socket.
+//!
+//! So liars can delay a proof of over 2,500 relay headers, and no other answer.
 
 use crate::{Client, Error, remote::MAX_LINE_BYTES};
 use bytes::Bytes;

@@ -1,4 +1,8 @@
 //! A network on this machine to try things on: validators, toy chains, and gateways.
+//!
+//! While it runs, `devnet.json` in its folder names each validator's process, and the command that
+//! starts it again. The devnet restarts none. Its gateways run in its own process, so to crash one,
+//! run your own.
 
 mod founding;
 pub mod machine;

@@ -3,6 +3,10 @@
 //! A [`Gateway`] serves one epoch. When the chain has arrived in a later one, the queued blocks are
 //! signed again into a folder `epoch-N` of the data directory, which appears whole or not at all.
 //! Another `Gateway` starts on that, and takes over the requests that are under way.
+//!
+//! A gateway that has lost its disk does not look in the old epoch for blocks that were stored and
+//! never included, so those must be posted again. It finds a final twin only while that bundle and
+//! the old header are kept.
 
 use super::{DiskError, Error, Gateway, archive::or_network, founding};
 use async_trait::async_trait;

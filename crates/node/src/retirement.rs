@@ -2,6 +2,9 @@
 //!
 //! All that it owed has expired by then. What never expires has been fetched by the next epoch, and is
 //! also left in one small file, in case it has not.
+//!
+//! One that is down when the others end never learns of it. Its operator must stop it and delete
+//! its data.
 
 use crate::{api::Heirlooms, data::DataDir, words::may_switch_off};
 use lattice_client::blocking;

@@ -1,6 +1,9 @@
 //! Which views are hurried, and how long a validator then waits for a block before it complains.
 //!
 //! A network whose views are all in time is never hurried, so a burst of load costs it no view.
+//!
+//! A hostile turn still costs a whole deadline in the first two views, and after six hostile turns
+//! in eight. A leader that stays just short of late, which is 1.1 s by default, sets off no hurry.
 
 use crate::Config;
 use std::{collections::VecDeque, ops::Range};

@@ -4,6 +4,8 @@
 //! that it can let that much simulated time pass. It also saves real time by working out only once
 //! what all of them work out from the very same inputs. A real validator installs no probe, and
 //! then every function here just does the work.
+//!
+//! A new loop over something that grows with the load should count its turns with `visiting`.
 
 use crate::Digest;
 use std::{

@@ -3,6 +3,10 @@
 //! Validators must agree on a view's leader before they have all applied the same blocks. So a new
 //! seed is announced in the state, and takes effect only a period later: as many views as the
 //! backing groups last heights, which is a minute or more.
+//!
+//! The order is thus public for one to two periods. It follows the genesis until the first beacon
+//! has taken effect, and stays as it is while no block is included. Disagreement on it costs only
+//! time.
 
 use crate::{Applied, State};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -5,6 +5,8 @@
 //! puts the start of the new ones off by one. A block that names later rules ends the earlier ones.
 //!
 //! Room for them is limited, so an order that needs it waits until no queue can still name them.
+//!
+//! Only a gateway that is cut off for longer than that wait can lose a queued block, as `dropped`.
 
 use crate::{Chain, Registered, Rejection};
 use borsh::{BorshDeserialize, BorshSerialize};

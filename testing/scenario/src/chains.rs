@@ -45,11 +45,16 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Producer {
+    /// Hands in each block when it is due, on its own newest block, and retries.
     #[default]
     Honest,
+    /// Takes a wrong head or a bad encoding to colluding backers, and builds on it.
     Invalid,
+    /// Hands two blocks on one parent to different backers.
     Equivocate,
+    /// Exceeds its limit on size or on fuel.
     Oversize,
+    /// Hands in blocks as fast as it can, and ignores being told to wait.
     Flood,
     /// Its owner sends the largest chain updates that it can, as fast as it can.
     OrderFlood,

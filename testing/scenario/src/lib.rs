@@ -152,7 +152,9 @@ pub struct Fault {
     pub count: usize,
     /// It hits only validators there, and all of them if `count` is as many.
     pub region: Option<Region>,
+    /// It is undone after this long.
     pub for_s: Option<f64>,
+    /// It comes again so often, with victims that are drawn anew.
     pub every_s: Option<f64>,
     /// Only for [`Action::Slow`].
     pub factor: Option<f64>,
@@ -161,11 +163,17 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Action {
+    /// SIGKILL.
     Kill,
+    /// SIGSTOP.
     Pause,
+    /// Messages between its victims and the other validators vanish, and no connection closes.
     Isolate,
+    /// Kills, and then restarts with an empty disk.
     Wipe,
+    /// Kills, and then restarts with a copy of the disk that is up to 20 s old.
     Rollback,
+    /// Each step of a check holds its worker `factor` times as long.
     Slow,
 }
 

@@ -1,4 +1,18 @@
 //! The validator of drills, which lies or fails on orders. `lattice validator` cannot.
+//!
+//! To have liars on a devnet, kill validators 5 and 6, and start each like this. The file `clock`
+//! says when `from_ms` counts from, in milliseconds since 1970. `allies` lists all liars, in one
+//! order.
+//!
+//! ```sh
+//! echo 0 > clock
+//! echo '{"attack": {"from_ms": 0, "behaviours": ["back-invalid", "approve-blindly"]},
+//!        "allies": [5, 6], "strikes": [], "clock": "clock"}' > orders.json
+//! lattice-rogue --orders orders.json --config devnet/validators/5/config.toml
+//! ```
+//!
+//! `lattice submit --head HEX --backers 5,6` then takes them a block with a wrong head. They must
+//! be among its chain's backers, as all are in a network of up to ten.
 
 use clap::Parser;
 use lattice_drill::rogue;

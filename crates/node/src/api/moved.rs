@@ -2,6 +2,9 @@
 //!
 //! A closed epoch looks healthy, but its tips and its denials go stale. A successor knows nothing of a
 //! chain that is away. The routes need know neither, since their answers pass through here.
+//!
+//! A closed epoch gives what could be stale only to a caller that names it, with `?epoch=` and its
+//! number.
 
 use super::{
     Api,

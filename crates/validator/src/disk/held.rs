@@ -6,6 +6,9 @@
 //!
 //! A holder cannot tell a saved block from its failed siblings, so it forgets none of them while it
 //! has their chunks. The chain's rate bounds their number, as it does that of the chunks.
+//!
+//! The first request after a start reads those chunks, so hostile chains can delay its answer by
+//! that long.
 
 use crate::{
     Handle, Missing,

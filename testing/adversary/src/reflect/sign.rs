@@ -1,4 +1,6 @@
 //! Signs an edited message again, so that the checks behind its signatures are reached.
+//!
+//! A new kind of signed statement must be named here.
 
 use super::{
     engine,

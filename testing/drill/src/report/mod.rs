@@ -34,9 +34,12 @@ pub struct Report {
     /// Percentiles cover the blocks due from this time on.
     pub scored_from_s: Figure,
     pub blocks: Blocks,
+    /// From when a block was due until its honest producer had verified its proof. Making the bundle
+    /// and its head comes before that, but encoding and signing do not.
     pub wait_s: Waits,
     pub classes: BTreeMap<String, Class>,
-    /// From a block's acceptance by a backer until its proof.
+    /// From a block's acceptance by a backer until its proof. It starts when the producer hears of
+    /// that, so it can be too short: see `journal/changed-tests.md`.
     pub accepted_s: Tail,
     pub service: Service,
     /// The wait, from one stage to the next.
@@ -59,8 +62,11 @@ pub struct Report {
     /// Changes of the validator set that took effect.
     pub epochs: usize,
     pub traffic: Traffic,
+    /// Each honest validator's average while it ran. This and the next two need Linux.
     pub cores: Distribution,
+    /// Its `max` is the highest reading of any.
     pub rss_mb: Distribution,
+    /// TCP's payload.
     pub mbit_s_out: Distribution,
     /// Over all hosts, on average: the honest validators together, and the drill itself.
     pub total_cores: Figure,
