@@ -7,7 +7,10 @@ use lattice_protocol::ValidatorSet;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
+
+const OUTAGE_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Network {
@@ -62,9 +65,25 @@ impl Network {
                      --save FILE` before the old ones retire"
                 );
             }
-            command(&client, self.output()).await
+            telling_outages(&client, command(&client, self.output())).await
         })
     }
+}
+
+/// Runs `work` that waits through any outage, and says so for as long as one lasts.
+pub async fn telling_outages<T>(client: &Client, work: impl Future<Output = T>) -> T {
+    let telling = async {
+        loop {
+            tokio::time::sleep(OUTAGE_PAUSE).await;
+            if let Err(error) = client.glance().await {
+                eprintln!(
+                    "still trying, but {error}. If all validators have moved, put one's new \
+                     addresses in your genesis file"
+                );
+            }
+        }
+    };
+    tokio::select!(done = work => done, never = telling => never)
 }
 
 /// Reads the genesis of a network that this software can take part in.

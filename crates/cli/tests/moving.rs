@@ -87,6 +87,44 @@ fn validators_and_clients_follow_signed_moves() {
     }
 }
 
+/// Bug 761.
+#[test]
+#[ignore = "slow"]
+fn an_operators_commands_find_the_network_after_all_have_moved_and_others_say_that_they_cannot() {
+    let mut network = Network::found();
+    let mut running = network.start_all();
+    let (folder, log) = (network.dir.path().to_owned(), network.log(9));
+    let start = |words: &str| {
+        let (mut command, log) = (lattice(), File::create(&log).unwrap());
+        command.args(words.split(' ')).current_dir(&folder).stdout(log.try_clone().unwrap());
+        Running(command.stderr(log).spawn().unwrap())
+    };
+    let expect = |words: &str, answer: &str| {
+        let _command = start(words);
+        eventually(answer, || std::fs::read_to_string(&log).ok().filter(|it| it.contains(answer)));
+    };
+    for mover in [3, 2, 1, 0, 2] {
+        running[mover].terminate();
+        let (listen, api) = (free_address(), free_address());
+        (network.configs[mover].listen, network.configs[mover].api) = (listen, api);
+        let words = format!("move --config={mover}.toml --validator={listen} --api=http://{api}");
+        expect(&format!("{words}/admin"), "only a URL with no path");
+        expect(&words, "is now called");
+        running[mover] = network.start(mover);
+        let peers = || network.status(mover).filter(|it| it["validator"]["peers"] == 3);
+        eventually("all have found it", peers);
+        network.wait_until_synced(mover);
+    }
+    expect("change withdraw --config=1.toml", "endorses no successor");
+    expect("doctor --config=1.toml", "4 of 4 validators take a connection");
+    running[3].terminate();
+    std::fs::write(network.configs[3].data.join("locations.json"), "[{").unwrap();
+    expect("change withdraw --config=3.toml", "If all validators have moved");
+    keyfile::write(&folder.join("toy.key"), &Seed([1; 32]), None).unwrap();
+    let gateway = "gateway --genesis=genesis.json --chain=toy --key=toy.key --data=gateway";
+    expect(&format!("{gateway} --listen=127.0.0.1:0"), "too few validators");
+}
+
 /// Bug 744. A liar has shown the client a location of its own that the relay chain never got.
 fn expect_no_liar_to_hide_the_moves(network: &Network) {
     let news = |known: &[Location]| {

@@ -66,15 +66,16 @@ impl Client {
         self.agreed(self.certain(), async |at| self.change_at(at, &query).await.map(&part)).await
     }
 
-    async fn glance(&self) -> Option<ChangeInfo> {
+    /// The word of any one validator that is synced.
+    pub async fn glance(&self) -> Result<ChangeInfo, Error> {
         let client = self.hasty();
-        client.first(|at| client.change_at(at, "brief=true&")).await.ok()
+        client.first(|at| client.change_at(at, "brief=true&")).await
     }
 
     /// Waits, through any outage, until a third and one give the same `part`.
     pub async fn wait_change<P: PartialEq>(&self, part: impl Fn(ChangeInfo) -> Option<P>) -> P {
         loop {
-            if self.glance().await.and_then(&part).is_none() {
+            if self.glance().await.ok().and_then(&part).is_none() {
                 sleep(GLANCE_PAUSE).await;
             } else if let Ok(Some(part)) = self.polling().change(None, &part).await {
                 return part;
@@ -186,7 +187,7 @@ impl Client {
         let mut genesis: Genesis = serde_json::from_slice(&json).ok()?;
         // The hash leaves the URLs out.
         genesis.validators.iter_mut().zip(apis).for_each(|(it, api)| it.api.clone_from(api));
-        genesis.follows.as_mut()?.predecessor_apis = self.validator_set().genesis().apis();
+        genesis.follows.as_mut()?.predecessor_apis = self.at_known_locations().genesis().apis();
         Some(genesis.without_records())
     }
 
@@ -231,9 +232,7 @@ impl Client {
         let is_closed = |info: ChangeInfo| matches!(info.phase, PhaseInfo::Closed { .. });
         while tokio::join!(self.learn_locations(), timeout(SURVEY_PAUSE, self.glance()))
             .1
-            .ok()
-            .flatten()
-            .is_some_and(is_closed)
+            .is_ok_and(|info| info.is_ok_and(is_closed))
             && let Ok(Some(successor)) = self.successor().await
         {
             self = successor;

@@ -98,7 +98,7 @@ struct Shared {
     /// Its caller has asked the later epochs itself.
     is_past: bool,
     earlier: Mutex<past::Earlier>,
-    locations: Mutex<locations::Locations>,
+    locations: Arc<Mutex<locations::Locations>>,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -129,7 +129,7 @@ impl Client {
             has_moved: Default::default(),
             is_past: false,
             earlier: Mutex::default(),
-            locations: Mutex::default(),
+            locations: Arc::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };
@@ -138,7 +138,10 @@ impl Client {
 
     /// Another client over the same connections. Its questions never make this one's wait their turn.
     pub fn apart(&self) -> Self {
-        Self::over(self.0.validator_set.clone(), || self.0.reads.clone())
+        let mut other = Self::over(self.0.validator_set.clone(), || self.0.reads.clone());
+        Arc::get_mut(&mut other.0).expect("it has no clone yet").locations =
+            self.0.locations.clone();
+        other
     }
 
     pub fn validator_set(&self) -> &Arc<ValidatorSet> {

@@ -50,7 +50,8 @@ impl Client {
         }
     }
 
-    fn note_locations(&self, all: Vec<Signed<Location>>) {
+    /// Takes those that are new, up to the first that is forged.
+    pub fn note_locations(&self, all: Vec<Signed<Location>>) {
         let is_new = |known: &BTreeMap<_, Location>, new: &Location| {
             known.get(&new.validator).is_none_or(|old| old.number < new.number)
         };
@@ -58,7 +59,11 @@ impl Client {
         let is_genuine = |it: &Signed<Location>| {
             it.body.flaw().is_none() && it.check(self.validator_set()).is_ok()
         };
-        for Signed { body, .. } in new.take_while(is_genuine) {
+        for Signed { mut body, .. } in new.take_while(is_genuine) {
+            let member = self.validator_set().member(body.validator);
+            if let Some(member) = member.filter(|it| body.has_new_path(&it.api)) {
+                body.api.clone_from(&member.api);
+            }
             Url::parse(&body.api).iter().for_each(Resolver::expect);
             let known = &mut self.0.locations.lock().known;
             if is_new(known, &body) {
@@ -70,7 +75,30 @@ impl Client {
     /// The same validators, each at the newest location that a quick look finds.
     pub async fn located(&self) -> Arc<ValidatorSet> {
         self.learn_locations().await;
+        self.at_known_locations()
+    }
+
+    pub(crate) fn at_known_locations(&self) -> Arc<ValidatorSet> {
         let known = self.0.locations.lock().known.clone().into_iter();
         self.validator_set().at(known.map(|(index, it)| (index, (it.address, it.api))))
     }
+}
+
+/// Bug 880.
+#[cfg(test)]
+#[test]
+fn a_mover_chooses_no_path_and_clients_that_are_apart_follow_together() {
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let reviewed = (1, ("a:1".into(), "http://a/relay".into()));
+    let client = Client::new(net.validator_set.at([reviewed].into_iter()));
+    let apart = client.apart();
+    let follow = |number, api: &str| {
+        let place = Location { validator: 1, number, address: "b:1".into(), api: api.into() };
+        client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
+        apart.request(Method::POST, 1, "/v1/hand-in").build().unwrap().url().to_string()
+    };
+    assert_eq!(follow(1, "http://b:2/relay/"), "http://b:2/relay/v1/hand-in");
+    assert_eq!(follow(2, "http://c/"), "http://c/v1/hand-in");
+    assert_eq!(follow(3, "http://c/admin"), "http://a/relay/v1/hand-in");
+    assert_eq!(follow(4, "http://c/relay/../admin"), "http://a/relay/v1/hand-in");
 }

@@ -8,6 +8,9 @@ use lattice_http::{
 use lattice_protocol::Header;
 use std::{convert::Infallible, time::Duration};
 
+/// Most starts and hiccups are over sooner, and are not logged.
+const LOG_PAUSE: Duration = Duration::from_secs(10);
+
 impl Gateway {
     /// Why the chain's terms let this gateway sign nothing at all, if they do.
     pub(super) fn may_produce(&self, terms: &ChainInfo) -> Result<(), Problem> {
@@ -40,6 +43,18 @@ impl Gateway {
             match &last {
                 Some(why) => tracing::warn!("posts are refused: {why}"),
                 None => tracing::info!("the chain's terms allow posts again"),
+            }
+        }
+    }
+
+    /// Not everybody asks `/readyz`, and a gateway that finds no validator has nothing else to log.
+    pub(super) async fn log_outages(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(LOG_PAUSE).await;
+            let Err(why) = self.ledger.borrow().readiness() else { continue };
+            tracing::warn!("not ready: {why}");
+            if self.until(5 * LOG_PAUSE, |ledger| ledger.readiness().is_ok()).await {
+                tracing::info!("ready again");
             }
         }
     }

@@ -221,6 +221,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
         never = gateway.fill_archive() => match never {},
+        never = gateway.log_outages() => match never {},
         never = gateway.log_bars() => match never {},
         error = gateway.watch_folder() => error,
     }

@@ -60,7 +60,7 @@ pub struct Config {
     /// cores.
     pub threads: Option<usize>,
     /// `host:port` by validator index, for peers that are reached by another route than the genesis
-    /// gives. A move needs a change of the genesis file, which clients read too.
+    /// gives. They go before the addresses of `lattice move`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<ValidatorIndex, String>,
     /// Where to keep the votes and entries that other validators send, for an audit.

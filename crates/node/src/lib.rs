@@ -10,6 +10,7 @@ pub mod doctor;
 mod identity;
 pub mod keyfile;
 pub mod logs;
+mod moves;
 mod priority;
 mod process;
 mod replaced;

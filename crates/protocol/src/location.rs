@@ -38,6 +38,15 @@ impl Location {
         )
     }
 
+    /// Whether its URL has a path, and another than the `reviewed` one. Clients do not follow it then,
+    /// so that a liar can have them call only our own routes. The relay chain cannot refuse it, since
+    /// no hash covers the URLs of a genesis.
+    pub fn has_new_path(&self, reviewed: &str) -> bool {
+        let [new, old] =
+            [&self.api, reviewed].map(|url| url.trim_end_matches('/').splitn(4, '/').nth(3));
+        new.is_some() && new != old
+    }
+
     /// What about it is out of range, if anything.
     ///
     /// Nobody reviews a location, and clients post bundles to it. A URL with a query or a fragment would

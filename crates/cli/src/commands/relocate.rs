@@ -1,7 +1,7 @@
 //! `docs/operating.md` has the procedure.
 
 use super::keygen::{host_and_port, url};
-use crate::{output::waiting, secrets};
+use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
 use lattice_node::{Config, Identity, read_genesis};
@@ -36,7 +36,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let wish =
         Location { validator: identity.me, number: 1, address: args.validator, api: args.api };
-    let filing = waiting(|| "waiting for the relay chain".into(), file(&identity, wish));
+    let reviewed = &identity.validator_set.genesis().validators[usize::from(identity.me)].api;
+    ensure!(
+        !wish.has_new_path(reviewed),
+        "clients follow only a URL with no path, or with that of {reviewed}; another takes a change \
+         of the validators"
+    );
+    let client = config.client(identity.validator_set.clone());
+    let filing = telling_outages(&client, file(&client, &identity, wish));
+    let filing = waiting(|| "waiting for the relay chain".into(), filing);
     let Location { validator, address, api, .. } =
         tokio::runtime::Runtime::new()?.block_on(filing)?;
     println!("validator {validator} is now called at {address} and {api}");
@@ -44,8 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Goes on, through any outage, until a third and one show the location.
-async fn file(identity: &Identity, mut wish: Location) -> anyhow::Result<Location> {
-    let client = Client::new(identity.validator_set.clone());
+async fn file(
+    client: &Client,
+    identity: &Identity,
+    mut wish: Location,
+) -> anyhow::Result<Location> {
     let ask = async |at| {
         let all: Vec<Signed<Location>> = client.get(at, "/v1/change/locations").await?;
         Ok(all.into_iter().map(|it| it.body).find(|it| it.validator == identity.me))

@@ -61,7 +61,7 @@ impl Grade {
 pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     let validator_set = read_genesis(&config.genesis)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let validator_set = runtime.block_on(lattice_client::Client::new(validator_set).located());
+    let validator_set = runtime.block_on(config.client(validator_set).located());
     let own = own_url(config);
     let http = Http(lattice_client::connections(&validator_set)?.timeout(TIMEOUT).build()?);
     // A certificate names the URL in the genesis, and is checked there. This is for the local address.

@@ -1,6 +1,6 @@
 //! A validator's endorsement of the next epoch (R14).
 
-use crate::{output::waiting, secrets};
+use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::ensure;
 use lattice_client::{Client, Code};
 use lattice_node::{Config, Identity, read_genesis};
@@ -24,8 +24,8 @@ impl Withdraw {
         let config = Config::load(&self.config)?;
         let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
         let endorser = Endorser { me: identity.me, key: identity.keys.seed.identity() };
-        let client = Client::new(identity.validator_set);
-        let withdrawing = endorser.endorse(&client, None, 0);
+        let client = config.client(identity.validator_set);
+        let withdrawing = telling_outages(&client, endorser.endorse(&client, None, 0));
         let phase = Runtime::new()?.block_on(waiting(|| "withdrawing".into(), withdrawing))?;
         ensure!(phase != Phase::Closed, "this epoch has closed, and that cannot be undone");
         println!("validator {} endorses no successor", endorser.me);

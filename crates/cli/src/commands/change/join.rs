@@ -4,6 +4,7 @@
 use super::endorse::Endorser;
 use crate::{
     commands::{ceremony, init::Sockets},
+    network::telling_outages,
     output::waiting,
     secrets,
 };
@@ -111,13 +112,17 @@ impl Join {
         let request = Request {
             endorser: endorser.map(|me| Endorser { me, key: endorsing }),
             proposal: charter.genesis().proposal().context("the ceremony has made no charter")?,
-            old: Client::new(old),
+            old: match &former {
+                Some(config) => config.client(old),
+                None => Client::new(old),
+            },
             absences,
         };
         let (runtime, path) = (Runtime::new()?, home.join("config.toml"));
         if !is_member {
             ensure!(request.endorser.is_some(), "your key is in neither epoch");
-            runtime.block_on(waiting(|| "endorsing the charter".into(), request.endorse()))?;
+            let endorsing = telling_outages(&request.old, request.endorse());
+            runtime.block_on(waiting(|| "endorsing the charter".into(), endorsing))?;
             println!(
                 "you leave; keep your validator running until `lattice change status` lets it go"
             );
@@ -131,6 +136,7 @@ impl Join {
                     running = request.running(&charter) => running,
                 }
             };
+            let adopted = telling_outages(&request.old, adopted);
             let adopted = waiting(|| "waiting for a quorum's endorsements".into(), adopted);
             let identity = Identity::new(runtime.block_on(adopted)?, Clone::clone(&keys))?;
             self.found(&home, &key, &identity, former)?;
