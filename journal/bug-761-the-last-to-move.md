@@ -1,9 +1,22 @@
 # Bug 761: an operator's commands lose the network once everybody has moved
 
-**Open.** It gives no wrong answer and loses nothing. The case `movers` found it, and `last_mover` shows it.
+**Fixed.** It gave no wrong answer and lost nothing. The case `movers` found it.
 
-`lattice move` is a client, and starts from the addresses in its validator's `genesis.json`. Six of seven had moved, and the seventh stopped, as the first step says. The command then reached nobody, and was still waiting after two minutes.
-By reading, `change join` and `change withdraw` start from the same file, and so does every later move.
+`lattice move` is a client, and started from the addresses in its validator's `genesis.json`. Six of seven had moved, and the seventh stopped, as the first step says. The command then reached nobody, and was still waiting after two minutes.
+`change join`, `change withdraw` and `doctor` started from the same file.
 
-The validator itself knows the addresses, from its state. A fix would have it keep them in a file that these commands read.
-Until then the last one tells the network before it stops. After that, each operator [edits one address](../docs/operating.md#moving-a-validator) in `genesis.json`.
+| option | why, or why not |
+|---|---|
+| Ask the operator's own validator | It is stopped during a move. |
+| Have the validator rewrite its `genesis.json` | A service may not write there, and the file may be shared. |
+| Have it leave the signed locations in its data directory | Chosen. That directory moves with it, and the signatures make a damaged file harmless. |
+
+Twelve commands were then run against four validators of which two or all were down. Nine answered, or failed with the cause. `move` and `withdraw` counted
+seconds and gave no cause, and a gateway logged only that it listens. They must wait through an outage, so they still do. But a command now says why every 10 s, and a gateway every minute.
+
+Reading found two more of the kind. A gateway's clients for readers and for its archive each had their own list of locations, so an idle one could miss every move. And a client that
+crossed into the next epoch went back to the last one's first addresses.
+
+What remains: a gateway or a team's command that starts after all have moved needs a newer genesis file, and so may a validator with an empty disk.
+
+The test is `an_operators_commands_find_the_network_after_all_have_moved_and_others_say_that_they_cannot`. It does not run `join`, or cross an epoch.
