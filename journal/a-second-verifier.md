@@ -24,3 +24,14 @@ The guess was 9 s for the proofs of possession of 600 validators. They took 17 t
 | Never check | the same | Refused: one founder could then sign for all, and the verifiers would disagree |
 
 An epoch remembers the last closing that led to each successor. So a second proof from epoch 10 takes 0.14 s, where the first takes 1.1 s.
+
+As shipped:
+
+| validators | the proof's epoch | `lattice verify` | `cli.mjs` | with `--checked-hash` | each further `verify` |
+|---|---|---|---|---|---|
+| 4 | 1 | 0.02 s | 0.7 s | 0.6 s | 0.06 s |
+| 4 | 10 | 0.05 s | 1.4 s | 1.2 s | 0.07 s |
+| 600 | 1 | 1.4 s | 5.0 s | 3.8 s | 0.08 s |
+| 600 | 10 | 2.5 s | 5.6 s | 5.7 s | 0.14 s |
+
+These are medians of three runs or more from the first genesis, in Node 20 on 25 busy Xeon cores. `cargo run -p lattice-protocol --example large_proofs` writes the files.

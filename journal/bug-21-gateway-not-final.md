@@ -12,7 +12,7 @@ passed on the word of twelve validators, who can all be liars.
 It needs a final tip below that number, which a third and one give just then. Otherwise the answer is 503, and after 30 s of
 those a stream ends. A block that is alive on an old disk gets 503, not `received`, until the gateway has caught up with it.
 
-The gateway's other answers were gone through with it, and [answers.md](../docs/answers.md) lists them:
+The gateway's other answers were gone through with it, and a page of the manual then listed them:
 
 - **Bug 15.** It believed a named parent's stage. Now it takes only the header from the network, and signs only on the newest block that is alive
   here, or on the agreed tip. Any other parent can only be that of a repeat or a fork. A chain's tips and terms take a third and one, where four sufficed.

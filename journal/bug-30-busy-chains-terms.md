@@ -23,7 +23,7 @@ and the time and the sockets that a silent third costs. The validators are scrip
 ## The second reading
 
 The fallback held, by reading: whatever tips the liars name, the number that is taken is no older than an honest validator's, and the tip has a proof or a third and one.
-Liars and two honest validators who lag can agree on an old tip, but only on one that was true within the longest lag, as `docs/answers.md` says.
+Liars and two honest validators who lag can agree on an old tip, but only on one that was true within the longest lag.
 
 The sockets broke. Each survey was bounded but their number was not, and each reader of a gateway begins one: 80 in an outage held 4,040 sockets, and a gateway admits 1,024 reads.
 Surveys now take turns at 3,072 sockets, which is 32 at a time among 600 validators. So a flood of reads delays the gateway's own questions, and its "saved", but no block.

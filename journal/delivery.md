@@ -16,7 +16,7 @@ The plan behind a delivery also let backers' words pause it, had 46 constants, a
 
 ## What was decided
 
-A delivery ends only on [a verified fact](../docs/answers.md), or with an end that claims nothing. A refusal by
+A delivery ends only on [a verified fact](../docs/api.md#what-an-answer-proves), or with an end that claims nothing. A refusal by
 the chain's terms names their version, so that a validator that lags does not count.
 
 The plan is now a pure machine with three states, and [every wait has a cap](../docs/protocol.md) that

@@ -5,7 +5,7 @@ summary: "The outside check gains a form that invites false answers. It finds no
 
 # The outside check after the third round
 
-The third round replaced the engine, admission, fetching and the client's delivery, and it made [each "no" a promise](../docs/answers.md).
+The third round replaced the engine, admission, fetching and the client's delivery, and it made [each "no" a promise](../docs/api.md#what-an-answer-proves).
 The older forms rarely ask a server that knows little. So a fourth form, `--answers`, asks about each block the moment that it is saved, asks
 failed servers many times a second, and lets rival blocks compete. Checks 50 to 52 judge all forms. No run had a false answer.
 

@@ -1,4 +1,4 @@
-//! The facts on which a delivery may end. `docs/answers.md` lists them.
+//! The facts on which a delivery may end.
 //!
 //! Backers' refusals are only the reason to ask: a group of ten may be all liars. An answer comes
 //! from a proof, from a check on this machine, or from `faulty + 1` validators.

@@ -34,7 +34,8 @@ pub enum Progress {
     Stored(Candidate),
 }
 
-/// Why a delivery ended without a finality proof. `docs/answers.md` has the fact behind each.
+/// Why a delivery ended without a finality proof. A team pays twice on a false refusal, so each end
+/// rests on a verified proof, a check on this machine or the word of a third and one, or claims nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Undelivered {
     /// It will never be final: it failed a check on this machine, or a sibling is final.

@@ -1,4 +1,4 @@
-//! A real gateway among scripted validators. `docs/answers.md` has the rules that it must keep.
+//! A real gateway among scripted validators. `docs/api.md` has the rules that it must keep.
 
 mod answers;
 mod archives;

@@ -51,7 +51,11 @@ pub(super) struct Options {
     proofs: bool,
 }
 
-/// A chain's final blocks, in order. Each event's data is a block's status.
+/// A chain's final blocks, in order. Each event's data is a block's status, and its id the block's number.
+///
+/// An `EventSource` gives up for good on an error's status. So with `Accept: text/event-stream` or
+/// `Last-Event-ID`, a 429 or 503 comes as a stream that ends at once, with `retry:` and the problem in
+/// a comment. Such a stream begins with an id that has no data, unless the caller gave one.
 #[utoipa::path(get, path = "/v1/chains/{name}/events",
     params(("name" = ChainName, Path), Options, Hint, Since, ("Last-Event-ID" = Option<u64>, Header)),
     responses((status = 200, description = "Server-sent events", body = String,

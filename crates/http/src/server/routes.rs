@@ -308,7 +308,7 @@ async fn proof(
     )?))
 }
 
-/// The proof of a block's end: final, invalid or orphaned.
+/// The proof of a block's end: final, invalid, orphaned or lapsed.
 #[utoipa::path(get, path = "/v1/blocks/{id}/ruling", params(("id" = BlockId, Path), Wait, Hint, Since),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn ruling(

@@ -44,9 +44,12 @@ const MAX_CHAIN_UPDATE_BYTES: usize = 2 * lattice_relay::MAX_CHAIN_UPDATE_BYTES;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Team {
-    /// Everyone who is being asked, separated by commas. They share the distribution of the chunks.
+    /// Everyone who is being asked, separated by commas. The first three share the distribution of
+    /// the chunks, so give each the same list.
     backers: String,
     /// By default the answer begins before the bundle is read, which most proxies cannot carry.
+    /// `ask` only tells whether the backer would take the block now, and drops a body of up to
+    /// 12 KiB. The answer to `send` begins once the bundle has arrived.
     #[param(inline)]
     step: Option<Step>,
 }
@@ -105,7 +108,9 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
 /// Hands a block to a backer. The answer has one JSON value on each line.
 #[utoipa::path(post, path = "/v1/hand-in",
     params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header"),
-        ("lattice-pass" = Option<String>, Header, description = "Hex of a pass for this backer")),
+        ("lattice-pass" = Option<String>, Header, description = "Hex of a producer's signed \
+            statement of the block's id and this backer's index. Without it, the hand-in competes \
+            with whoever replays the header")),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses((status = 200, description = "Heartbeats, then the outcome", body = HandInStep,
@@ -124,7 +129,8 @@ pub async fn hand_in(
     answer(api, Head { header, backers: &backers, pass, step, is_proxied }, connection, body).await
 }
 
-/// A hand-in that is begun before its block exists, to keep TCP's window open.
+/// A hand-in that is begun before its block exists, to keep TCP's window open for up to 300 s.
+/// Most proxies cannot carry it, so use it only if `/healthz` comes with `Connection: lattice-direct`.
 #[utoipa::path(post, path = "/v1/hand-in/ahead",
     request_body(content = Binary, content_type = "application/octet-stream",
         description = "A line with the backers, the hex of the signed header and that of any pass, \
