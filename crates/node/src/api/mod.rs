@@ -68,9 +68,12 @@ struct Api {
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Lattice Relay validator", description = "Reads the relay chain, and backs blocks. \
+    info(
+        title = "Lattice Relay validator",
+        description = "Reads the relay chain, and backs blocks. \
         Every answer names its genesis in the header `lattice-genesis`. Any read also takes \
-        `min_height`, and then waits for that relay height."),
+        `min_height`, and then waits for that relay height."
+    ),
     paths(
         hand_in::hand_in,
         hand_in::ahead,

@@ -17,6 +17,8 @@ const MEASURED_FOR: Duration = Duration::from_secs(3);
 const RECORD_BYTES: usize = 32 << 10;
 /// Syncs that a relay block waits for, one after another.
 const SYNCS_PER_BLOCK: f64 = 4.0;
+/// Chunks that are owed for 24 hours are deleted after about 26.
+const KEPT_RETENTIONS: f64 = 1.125;
 
 /// The data directory, or where it will be.
 fn place(data: &Path) -> &Path {
@@ -78,8 +80,7 @@ pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<Chain
     let (retention_ms, parts) =
         (validator_set.params().retention_ms, validator_set.thresholds().data_chunks());
     let kept = loads.iter().map(|(limits, interval_ms)| {
-        let blocks = retention_ms as f64 / f64::from(*interval_ms).max(1.0);
-        blocks * f64::from(limits.bundle_bytes) / parts as f64
+        bundles_kept(limits.bundle_bytes, *interval_ms, retention_ms) / parts as f64
     });
     let (most, used) = (kept.fold(0.0, |sum, bytes| sum + bytes), size_of_tree(data) as f64);
     let found = format!(
@@ -90,6 +91,12 @@ pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<Chain
         most / 1e9
     );
     Finding::new("space", grade(space, most - used), found, advice)
+}
+
+/// The bytes that a chain at its limits makes before its first chunks are deleted.
+fn bundles_kept(bundle_bytes: u32, interval_ms: u32, retention_ms: u64) -> f64 {
+    let blocks = KEPT_RETENTIONS * retention_ms as f64 / f64::from(interval_ms).max(1.0);
+    blocks * f64::from(bundle_bytes)
 }
 
 /// The validator leaves a reserve free, and refuses chunks rather than touch it.
@@ -114,4 +121,12 @@ fn a_disk_that_refuses_chunks_fails_and_the_reserve_is_no_room() {
     assert_eq!(grade(with(1.3), 0.0), Grade::Fail);
     assert_eq!(grade(with(3.0), 2e9), Grade::Warn);
     assert_eq!(grade(with(5.0), 2e9), Grade::Ok);
+}
+
+/// Bug 790.
+#[cfg(test)]
+#[test]
+fn the_room_asked_for_lasts_until_chunks_are_deleted() {
+    const HOUR_MS: u32 = 3_600_000;
+    assert!(bundles_kept(1, HOUR_MS, 24 * u64::from(HOUR_MS)) >= 26.0);
 }

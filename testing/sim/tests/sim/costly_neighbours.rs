@@ -25,7 +25,7 @@ fn caps() -> Limits {
     Params::default().caps
 }
 
-/// `docs/operating.md` gives 5.2 ns for a unit of the slowest fuel.
+/// At 5.2 ns for a unit of the slowest fuel.
 fn worst_ms(limits: Limits) -> u64 {
     limits.fuel * 52 / 10_000_000
 }
