@@ -1,5 +1,5 @@
 # Prometheus alert rules for validators that are scraped as the job `lattice`, and gateways as
-# `lattice-gateway`. docs/operating.md says what to do about each.
+# `lattice-gateway`. docs/operating.md says what to do when something fails.
 groups:
   - name: lattice
     rules:
