@@ -3,7 +3,7 @@ use lattice_protocol::{Allowance, Reservation, ValidatorSet};
 /// What a chain reserves of the validators: one mean block in each interval.
 #[derive(clap::Args)]
 pub struct ReservationArgs {
-    /// The most time that one block may take, up to 4000 [default: 800 for each 1000000000 of fuel, or less if the chain is fast; or as it is now]
+    /// The most time that one block may take, up to 4000 [default: it follows the fuel, from 800 at the default, and is less if the chain is fast; or as it is now]
     #[arg(long, value_name = "MS")]
     cpu_ms: Option<u32>,
     /// The time that its mean block declares [default: the most, or as it is now]
