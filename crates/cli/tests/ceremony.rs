@@ -392,4 +392,5 @@ fn the_options_that_a_plan_shows_make_the_same_plan() {
     let again = printed(again.args(options.flat_map(str::split_whitespace)).output());
     let again = Plan::load(&room.path("shared"), again.parse().unwrap()).unwrap();
     assert!(again.params() == room.plan.params() && shown.contains("--pace-ms"), "{shown}");
+    assert!(shown.contains("--cores") && !shown.contains("machines."), "{shown}");
 }

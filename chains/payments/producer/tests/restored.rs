@@ -222,3 +222,13 @@ fn a_transfer_that_could_not_report_its_success_is_not_paid_again() {
     team.repeats_are_refused();
     team.sync_shows("10");
 }
+
+/// Bug 882.
+#[test]
+fn a_chain_with_another_first_head_is_not_said_to_have_had_a_transfer() {
+    let team = Team::new();
+    team.chain().blocks[0].0 = "0".repeat(64);
+    let said = team.run(PAY).unwrap_err();
+    assert!(said.contains("--first-head") && !said.contains("earlier transfer"), "{said}");
+    assert_eq!(team.chain().blocks.len(), 1);
+}

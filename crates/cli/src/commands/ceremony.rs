@@ -8,7 +8,7 @@ use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
     keyfile, logs, read_genesis,
 };
-use lattice_protocol::{Digest, Params, PublicKey, Seed, ValidatorKeys};
+use lattice_protocol::{Digest, Machines, Params, PublicKey, Seed, ValidatorKeys};
 use serde_json::{Value, json};
 use std::{
     path::{Path, PathBuf},
@@ -149,7 +149,8 @@ fn option_of(path: &str) -> String {
     match path {
         "caps.memory_bytes" => "max-memory".into(),
         "module_bytes" => "max-module-bytes".into(),
-        _ => path.replace("caps.", "max-").replace('_', "-"),
+        "machines.workers" => "cores".into(),
+        _ => path.replace("caps.", "max-").replace("machines.", "").replace('_', "-"),
     }
 }
 
@@ -169,7 +170,10 @@ fn show_settings(path: &str, value: &Value) {
 
 fn show(plan: &Plan) {
     println!("{:<22}{}", "--registrar", plan.registrar());
-    show_settings("", &json!(plan.params()));
+    let mut settings = json!(plan.params());
+    let cores = plan.params().machines.workers.saturating_add(Machines::SPARE_CORES);
+    settings["machines"]["workers"] = cores.into();
+    show_settings("", &settings);
     for (index, card) in plan.cards().iter().enumerate() {
         let place = plan.follows().map(|it| it.places[index].clone());
         let (address, api) = place.unwrap_or((card.address.clone(), card.api.clone()));

@@ -119,3 +119,13 @@ pub fn differences(plan: &Plan, follows: &Following) -> Vec<String> {
     );
     lines
 }
+
+/// Bug 881.
+#[cfg(test)]
+#[test]
+fn machines_that_are_given_count_also_if_they_are_the_default() {
+    let old = Params { machines: lattice_protocol::Machines::AMPLE, ..Params::default() };
+    let given = Given(["cores", "link-mbit", "blocks-per-s"].map(String::from).into());
+    assert_eq!(given.over(&old, &Params::default()).unwrap(), Params::default());
+    assert_eq!(Given(BTreeSet::new()).over(&old, &Params::default()).unwrap(), old);
+}
