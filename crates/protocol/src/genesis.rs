@@ -60,6 +60,9 @@ pub struct Member {
     pub api: String,
 }
 
+/// Every command waits for these checks, so a large genesis shares them among the cores.
+const POSSESSIONS_A_THREAD: usize = 128;
+
 impl Member {
     pub(crate) fn possession(identity: &PublicKey, voting: &BlsKey) -> bls::Hashed {
         bls::Hashed::of(&Digest::of("possession", &(identity, voting)))
@@ -67,10 +70,19 @@ impl Member {
 
     /// Whether the keys are sound and the proof of possession holds.
     pub fn holds_its_key(&self) -> bool {
-        let key = bls::PublicKey::key_validate(&self.voting.0).ok();
-        let message = Self::possession(&self.identity, &self.voting);
-        key.zip(self.possession.point())
-            .is_some_and(|(key, proof)| bls::verify(&key, &message, &proof))
+        Self::all_hold_their_keys(std::slice::from_ref(self))
+    }
+
+    fn all_hold_their_keys(members: &[Self]) -> bool {
+        let signed = |it: &Self| {
+            let key = bls::PublicKey::key_validate(&it.voting.0).ok()?;
+            Some((key, vec![(Self::possession(&it.identity, &it.voting), it.possession.point()?)]))
+        };
+        members
+            .iter()
+            .map(signed)
+            .collect::<Option<Vec<_>>>()
+            .is_some_and(|all| bls::verify_each(&all))
     }
 }
 
@@ -224,9 +236,17 @@ impl Genesis {
         }
     }
 
-    /// Checks every proof of possession, at about a millisecond each. Do this once, before
+    /// Checks every proof of possession, at under a millisecond each. Do this once, before
     /// trusting a genesis: founding a validator and `lattice verify` both do.
     pub fn check_possession(&self) -> Result<(), GenesisError> {
+        let all_hold = std::thread::scope(|scope| {
+            let check = |share| scope.spawn(move || Member::all_hold_their_keys(share));
+            let checks = Vec::from_iter(self.validators.chunks(POSSESSIONS_A_THREAD).map(check));
+            checks.into_iter().all(|check| matches!(check.join(), Ok(true)))
+        });
+        if all_hold {
+            return Ok(());
+        }
         let cheat = self.validators.iter().position(|member| !member.holds_its_key());
         cheat.map_or(Ok(()), |index| Err(GenesisError::Possession(index)))
     }

@@ -178,6 +178,21 @@ fn a_borrowed_proof_of_possession_is_refused() {
     assert!(matches!(genesis.check_possession(), Err(GenesisError::Possession(2))));
 }
 
+/// Their plain sum is that of the true ones.
+#[test]
+fn two_proofs_of_possession_that_are_swapped_are_refused_anywhere_in_a_large_genesis() {
+    let sound = network(130, 8).0.genesis().clone();
+    assert!(sound.check_possession().is_ok());
+    for at in [0, 127, 128] {
+        let mut genesis = sound.clone();
+        genesis.validators[at].possession = sound.validators[at + 1].possession;
+        genesis.validators[at + 1].possession = sound.validators[at].possession;
+        assert!(
+            matches!(genesis.check_possession(), Err(GenesisError::Possession(it)) if it == at)
+        );
+    }
+}
+
 #[test]
 fn a_beacon_joins_from_a_scattered_quorum_of_600() {
     let (validator_set, keys) = network(600, 9);
