@@ -17,6 +17,9 @@ seconds and gave no cause, and a gateway logged only that it listens. They must 
 Reading found two more of the kind. A gateway's clients for readers and for its archive each had their own list of locations, so an idle one could miss every move. And a client that
 crossed into the next epoch went back to the last one's first addresses.
 
-What remains: a gateway or a team's command that starts after all have moved needs a newer genesis file, and so may a validator with an empty disk.
+`ceremony plan --follows` reads only a genesis file. With a stale one it made a plan in silence, which named dead addresses for the old validators. It now fails unless one answers.
+With a file that `change status --save` had written, four validators that had all moved completed a change, and their gateway followed.
+
+What remains: a gateway or a command without `--config` that starts after all have moved needs a newer genesis file, and so may a validator with an empty disk.
 
 The test is `an_operators_commands_find_the_network_after_all_have_moved_and_others_say_that_they_cannot`. It does not run `join`, or cross an epoch.

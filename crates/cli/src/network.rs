@@ -11,6 +11,8 @@ use std::{
 };
 
 const OUTAGE_PAUSE: Duration = Duration::from_secs(10);
+pub const IF_MOVED: &str =
+    "If all validators have moved, put one's new addresses in your genesis file";
 
 #[derive(clap::Args)]
 pub struct Network {
@@ -76,10 +78,7 @@ pub async fn telling_outages<T>(client: &Client, work: impl Future<Output = T>) 
         loop {
             tokio::time::sleep(OUTAGE_PAUSE).await;
             if let Err(error) = client.glance().await {
-                eprintln!(
-                    "still trying, but {error}. If all validators have moved, put one's new \
-                     addresses in your genesis file"
-                );
+                eprintln!("still trying, but {error}. {IF_MOVED}");
             }
         }
     };

@@ -117,6 +117,9 @@ fn an_operators_commands_find_the_network_after_all_have_moved_and_others_say_th
     }
     expect("change withdraw --config=1.toml", "endorses no successor");
     expect("doctor --config=1.toml", "4 of 4 validators take a connection");
+    expect("keygen --show 1.key --validator=127.0.0.1:1 --api=http://127.0.0.1:2", "}");
+    std::fs::copy(&log, folder.join("card")).unwrap();
+    expect("ceremony plan --folder=. --follows=genesis.json card", "If all validators have moved");
     running[3].terminate();
     std::fs::write(network.configs[3].data.join("locations.json"), "[{").unwrap();
     expect("change withdraw --config=3.toml", "If all validators have moved");

@@ -34,7 +34,8 @@ impl Client {
     }
 
     /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
-    pub async fn learn_locations(&self) {
+    /// Returns whether any has answered.
+    pub async fn learn_locations(&self) -> bool {
         let known = Location::digest_of(self.0.locations.lock().known.values());
         let path = &format!("/v1/change/locations?known={known}");
         let ask = |at| async move {
@@ -43,11 +44,12 @@ impl Client {
         };
         let answers = stream::iter(self.some(usize::MAX)).map(ask).buffer_unordered(ASKED_AT_ONCE);
         let mut answers = answers.filter_map(std::future::ready);
-        let Ok(Some(all)) = timeout(ASK_AGAIN, answers.next()).await else { return };
+        let Ok(Some(all)) = timeout(ASK_AGAIN, answers.next()).await else { return false };
         if !all.is_empty() {
             let client = self.clone();
             blocking(move || client.note_locations(all)).await;
         }
+        true
     }
 
     /// Takes those that are new, up to the first that is forged.

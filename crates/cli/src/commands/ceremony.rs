@@ -2,6 +2,7 @@ mod follows;
 
 use crate::secrets;
 use anyhow::{Context, anyhow, ensure};
+use lattice_client::Client;
 use lattice_client::printable;
 use lattice_files as files;
 use lattice_node::{
@@ -113,9 +114,7 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     let mut params = gather.caps.apply(Params::with_block_time(gather.block_time_ms));
     let (mut registrar, mut following) = (gather.registrar, None);
     if let Some(old) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
-        // The new ports must not be those to which a validator has moved.
-        let old =
-            tokio::runtime::Runtime::new()?.block_on(lattice_client::Client::new(old).located());
+        let old = tokio::runtime::Runtime::new()?.block_on(follows::locate(Client::new(old)))?;
         params = gather.given.over(old.params(), &params)?;
         registrar = registrar.or(Some(old.genesis().registrar));
         following = Some(gather.follows.seat(&old, &mut cards)?);

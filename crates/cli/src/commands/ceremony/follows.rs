@@ -1,14 +1,18 @@
 //! The options of a plan for the next epoch of a running network.
 
 use super::{option_of, read_card};
+use crate::network::IF_MOVED;
 use anyhow::{Context, ensure};
 use clap::{ArgMatches, parser::ValueSource};
+use lattice_client::Client;
 use lattice_node::ceremony::{Card, Following, Plan};
 use lattice_protocol::{Params, ValidatorIndex, ValidatorSet};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
+    sync::Arc,
+    time::Duration,
 };
 
 #[derive(clap::Args)]
@@ -93,6 +97,17 @@ impl Given {
             *old = asked.clone();
         }
     }
+}
+
+/// The plan tells the new validators where the old ones are, and its ports must not be theirs.
+pub async fn locate(old: Client) -> anyhow::Result<Arc<ValidatorSet>> {
+    for _ in 0..5 {
+        if old.learn_locations().await {
+            return Ok(old.located().await);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    anyhow::bail!("no validator of that genesis answers. {IF_MOVED}")
 }
 
 /// One line for each validator that comes, goes, takes a new key or is pardoned.
