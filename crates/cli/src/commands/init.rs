@@ -44,7 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let path = args.home.join("config.toml");
     ensure!(
         !path.exists(),
-        "{} exists, and a validator is founded only once. If its disk is lost, just start it",
+        "{} exists, and a validator is founded only once. To change a setting, edit that file. If \
+         its disk is lost, just start it",
         path.display()
     );
     let validator_set = read_genesis(&args.home.join("genesis.json"))?;

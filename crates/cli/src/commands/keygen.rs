@@ -14,7 +14,7 @@ pub struct Args {
     // backups can be read by others. Nothing was measured, and no journal entry covers it.
     #[arg(long)]
     encrypt: bool,
-    /// Make nothing: print the public half of the key that is in FILE
+    /// Make nothing: print the public half, or a new card, of the key that is in FILE
     #[arg(long, conflicts_with = "encrypt")]
     show: bool,
     /// Print a validator's card for a ceremony. Other validators will reach it at this address

@@ -85,12 +85,12 @@ fn voting(validator_set: &ValidatorSet, status: &NodeStatus, own: &ValidatorStat
         ),
         "starting" => (
             Grade::Fail,
-            "it signs nothing until a quorum has shown it its newest signatures (R11)".into(),
+            "it signs nothing until a quorum has shown it its newest signatures".into(),
             "this takes seconds, unless peers are frozen, or its log says that a third are fenced",
         ),
         "fenced" => (
             Grade::Fail,
-            "it lost its record, and signs nothing until its nonce is final (R12)".into(),
+            "it lost its record, and signs nothing until a quorum has moved on".into(),
             "wait; this needs a quorum of the others to be voting, and its log says if a third are fenced",
         ),
         "behind" => (
@@ -116,7 +116,7 @@ fn duties(status: &NodeStatus, own: &ValidatorStatus) -> Finding {
     let (grade, found, advice) = if *alarms > 0 {
         (Grade::Fail, format!("{alarms} of its verdicts were refuted"), "see docs/operating.md")
     } else if status.disabled.contains(&own.index) {
-        (Grade::Fail, "it is disabled, for losing a dispute (R9)".into(), "see /v1/offences")
+        (Grade::Fail, "it is disabled, for losing a dispute".into(), "see /v1/offences")
     } else {
         (Grade::of(*chunks_missing > 0, false), counts, "it restores them by itself")
     };
