@@ -7,6 +7,7 @@ mod config;
 pub mod courier;
 mod data;
 pub mod doctor;
+mod first_check;
 mod identity;
 pub mod keyfile;
 pub mod logs;

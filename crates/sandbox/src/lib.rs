@@ -93,6 +93,12 @@ impl Sandbox {
         self.compiled.keep_in(folder);
     }
 
+    /// Starts the process that workers are copied from, so that the first run need not. All workers get
+    /// the priority of the thread that first calls this, or steps a run.
+    pub fn prepare(&self) {
+        self.pool.prepare();
+    }
+
     /// Names all rules that blocks may soon come for. New ones are compiled in the background.
     pub fn expect(&self, all: Vec<Rules>) {
         self.compiled.expect(all);

@@ -33,6 +33,7 @@ const MOST_NATIVE_IDLE: usize = 8;
 type Idle = Mutex<Vec<(Instant, Worker)>>;
 
 enum Chore {
+    Prepare,
     Start(Sender<io::Result<Worker>>),
     End(Worker),
 }
@@ -40,13 +41,17 @@ enum Chore {
 pub(crate) struct Pool {
     program: PathBuf,
     idle: Arc<Idle>,
-    /// `None` until a worker is first needed.
+    /// `None` until its first chore.
     keeper: Mutex<Option<Sender<Chore>>>,
 }
 
 impl Pool {
     pub fn new(program: PathBuf) -> Self {
         Self { program, idle: Arc::default(), keeper: Mutex::default() }
+    }
+
+    pub fn prepare(&self) {
+        _ = self.order(Chore::Prepare);
     }
 
     /// An idle worker that holds this program, or for a module the last that interpreted, or a new one.
@@ -113,16 +118,20 @@ fn start(program: &Path, starter: &mut Option<Starter>) -> io::Result<Piped> {
     match starter.as_mut().map(Starter::worker) {
         Some(Ok(Some(copy))) => return Ok(copy),
         Some(Ok(None)) => {}
-        Some(Err(_)) | None if os::COPIES => *starter = Starter::spawn(program).ok(),
-        Some(Err(_)) | None => {}
+        Some(Err(_)) | None => *starter = new_starter(program),
     }
     Process::worker(program)
+}
+
+fn new_starter(program: &Path) -> Option<Starter> {
+    os::COPIES.then(|| Starter::spawn(program).ok())?
 }
 
 fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
     let mut starter = None;
     loop {
         match chores.recv_timeout(NATIVE_IDLE_LIFE / 4) {
+            Ok(Chore::Prepare) => starter = starter.or_else(|| new_starter(program)),
             Ok(Chore::Start(reply)) => {
                 _ = reply.send(start(program, &mut starter).and_then(Worker::new))
             }
