@@ -77,6 +77,8 @@ pub struct Collector {
     check_ms: u64,
     /// The part of that which is the run.
     run_ms: u64,
+    /// See [`grace_ms`](crate::one_run::grace_ms).
+    grace_ms: u64,
     /// This validator has been overloaded meanwhile, so the checkers probably are too.
     is_patient: bool,
 }
@@ -100,6 +102,7 @@ impl Collector {
             is_short: false,
             check_ms: 0,
             run_ms: 0,
+            grace_ms: 0,
             is_patient: false,
         }
     }
@@ -111,6 +114,11 @@ impl Collector {
 
     pub fn with_run_ms(self, run_ms: u64) -> Self {
         Self { run_ms, ..self }
+    }
+
+    /// Nobody is called for this long after the draw, and the first who are get as long again.
+    pub fn with_grace_ms(self, grace_ms: u64) -> Self {
+        Self { grace_ms, ..self }
     }
 
     /// Forgers look like prompt approvers until a sum is checked, and their replacements may too.
@@ -194,6 +202,10 @@ impl Collector {
                 (self.phase, self.due_ms) = (Phase::Checking, now_ms + config.team_ms);
                 let calls = self.call_enough(config, needs);
                 self.advance(config, now_ms);
+                if self.grace_ms > 0 {
+                    let fetch_ms = self.check_ms.saturating_sub(self.run_ms);
+                    self.due_ms = self.due_ms.max(now_ms + fetch_ms + self.grace_ms);
+                }
                 (calls, reason)
             }
             // Only so that no draw, however unlucky, waits for ever.
@@ -250,7 +262,7 @@ impl Collector {
         let missing = ((usual - seen as f64) / deviation.max(1.0)).max(0.0);
         let least_ms = took_ms.min(config.no_show_least_ms).max(config.gather_least_ms);
         let silence_ms = least_ms * (1.0 + missing).powi(2) as u64;
-        self.due_ms = self.latest_ms.min(now_ms + silence_ms);
+        self.due_ms = self.latest_ms.min(now_ms + silence_ms).max(self.drawn_ms + self.grace_ms);
     }
 
     /// Waiting is most of what no-shows cost, so it is short unless more checkers could do harm. A slow

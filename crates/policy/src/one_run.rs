@@ -3,6 +3,7 @@
 //! `faulty` + 1 verdicts make a certificate whatever the draw (R6), and a backer's verdict counts. If
 //! that many back a block, it is run once before it is final, and not twice in a row by everybody.
 
+use crate::Config;
 use lattice_protocol::{Candidate, Thresholds};
 
 /// Each further backer costs the producer an upload.
@@ -18,6 +19,14 @@ pub fn size(thresholds: Thresholds) -> Option<usize> {
 /// Whether the others check a block only when they are called, if its backers say that it costs this.
 pub fn awaits_calls(thresholds: Thresholds, cost_ms: u32) -> bool {
     size(thresholds).is_some() && cost_ms >= COSTLY_MS
+}
+
+/// How long the slower backers are waited for before others are called. Those would need `cost_ms` too,
+/// and on busy machines their runs would make the next block's backers later still. Backers may lie
+/// about the cost, so the block's `declared_ms` caps it.
+pub fn grace_ms(config: &Config, thresholds: Thresholds, cost_ms: u32, declared_ms: u32) -> u64 {
+    let most_ms = 2 * config.team_ms.min(declared_ms.into());
+    if awaits_calls(thresholds, cost_ms) { most_ms.min(cost_ms.into()) } else { 0 }
 }
 
 /// What a producer's blocks have lately cost their backers.

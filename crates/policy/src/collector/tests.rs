@@ -347,3 +347,22 @@ fn checkers_that_are_only_late_on_busy_machines_are_not_all_replaced() {
     assert!(with.mean_checks * 3 < without.mean_checks * 2, "{with:?} {without:?}");
     assert!(with.longest_ms < without.longest_ms * 3 / 2, "{with:?} {without:?}");
 }
+
+/// Four of five backers have approved a block among thirteen, and nobody else ever does.
+#[test]
+fn a_slow_backer_gets_one_runs_time_and_so_do_those_who_replace_it() {
+    let (config, thresholds) = (Config::default(), Thresholds::new(13));
+    let needs = Needs::new(4, SOUNDNESS_BITS);
+    let rounds_ms = |cost_ms, declared_ms| {
+        let levels = Levels::new(&config, thresholds, &needs, 13).for_cost(thresholds, cost_ms);
+        let grace_ms = crate::one_run::grace_ms(&config, thresholds, cost_ms, declared_ms);
+        let mut collector = Collector::new(thresholds, levels, 13, 0).with_grace_ms(grace_ms);
+        (0..4).for_each(|backer| collector.on_approval(backer, 50));
+        (4..13).for_each(|other| collector.on_assignment(other, 50));
+        let calls = |&now_ms: &u64| !collector.poll(&config, &needs, now_ms).0.is_empty();
+        Vec::from_iter((0..20_000).step_by(50).filter(calls).take(2))
+    };
+    assert_eq!(rounds_ms(1500, 1000), [1500, 3000]);
+    assert_eq!(rounds_ms(u32::MAX, 300), [600, 1200], "a liar's cost");
+    assert_eq!(rounds_ms(u32::MAX, u32::MAX), [4000, 8000]);
+}

@@ -5,7 +5,10 @@
 
 use super::assignments::{check_ms, levels, run_ms};
 use crate::{context::Context, jobs::Job};
-use lattice_policy::collector::{Collector, Reason};
+use lattice_policy::{
+    collector::{Collector, Reason},
+    one_run,
+};
 use lattice_protocol::{
     Approval, ApprovalCertificate, Approvals, Assignment, Draw, Entry, Level, LooseApprovals,
     Serial, Sifted, Signers, ValidatorIndex, ValidatorSet, Verdict,
@@ -72,8 +75,11 @@ impl Collection {
         };
         let live = ctx.thresholds().indices().filter(is_live).count();
         let collector = Collector::new(ctx.thresholds(), levels(ctx, pending), live, drawn_ms);
+        let cost_ms = pending.highest_cost_ms();
+        let grace_ms = one_run::grace_ms(&ctx.policy, ctx.thresholds(), cost_ms, pending.cpu_ms);
         Self {
             collector: collector
+                .with_grace_ms(grace_ms)
                 .with_check_ms(check_ms(ctx, pending))
                 .with_run_ms(run_ms(pending).into()),
             tickets: BTreeMap::new(),
