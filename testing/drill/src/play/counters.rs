@@ -38,7 +38,11 @@ async fn growth(stage: &Stage, validator: ValidatorIndex) -> Counters {
     let plan = &stage.net.plan;
     let stops = plan.strikes_on(validator).filter(|strike| strike.action.stops());
     let before_stops = stops.map(|strike| strike.during.start.saturating_sub(BEFORE_A_STOP_MS));
-    let (mut last_pid, mut last) = read(stage, validator).await.unwrap_or_default();
+    let (mut last_pid, mut last) = match stage.net.validator_set.predecessor() {
+        None => read(stage, validator).await.unwrap_or_default(),
+        // A later epoch has only just started, and all that it counts belongs to the run.
+        Some(_) => Default::default(),
+    };
     let mut grown = Counters::new();
     for at_ms in before_stops.filter(|&at_ms| at_ms < plan.duration_ms).chain([plan.duration_ms]) {
         stage.clock.until(at_ms).await;

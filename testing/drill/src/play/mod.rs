@@ -269,7 +269,8 @@ async fn produce(stage: &Arc<Stage>) -> u64 {
 async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
     stage.clock.until(0).await;
     meter.start();
-    let (mut second, last) = (0, stage.net.plan.duration_ms.div_ceil(1000));
+    let (mut second, last) =
+        (stage.clock.now_ms() / 1000, stage.net.plan.duration_ms.div_ceil(1000));
     while second < last {
         stage.clock.until((second + 1) * 1000).await;
         // On a full machine one sample takes many seconds, and making up for them would never end.
