@@ -1,7 +1,6 @@
 //! Whose slice is next.
 
 use super::{Lane, Owner, Scheduler, Share, Slot};
-use lattice_protocol::CREDIT_MS;
 
 const SLICE_MS: f64 = 25.0;
 /// A check counts as due later by this many times its time, up to a most. So a short block does not
@@ -24,6 +23,8 @@ pub(super) enum Turn {
     /// Each slow lane has a tenth of one worker.
     Trial,
     Overtime,
+    /// Tiny hand-ins go first in half of the next turn. With all of it they could starve the others.
+    Tiny,
     /// Hand-ins within their chains' reservations have a third of the workers.
     Backing,
     /// Overtime shares evenly with hand-ins beyond them, which may never stop coming.
@@ -31,25 +32,39 @@ pub(super) enum Turn {
 }
 
 impl Turn {
-    const ALL: [Self; 4] = [Self::Trial, Self::Overtime, Self::Backing, Self::Surplus];
+    const ALL: [Self; 5] = [Self::Trial, Self::Overtime, Self::Tiny, Self::Backing, Self::Surplus];
+
+    /// The places of the turns that pay for its slices.
+    fn payers(self) -> impl Iterator<Item = usize> {
+        let within = matches!(self, Self::Tiny).then_some(Self::Backing);
+        within.into_iter().chain([self]).map(|turn| turn as usize)
+    }
 }
 
 /// By [`Turn`]: its part of all the work that is done, and what it is owed.
-pub(super) struct Turns([(f64, f64); 4]);
+pub(super) struct Turns([(f64, f64); 5]);
 
 impl Turns {
     pub fn new(workers: usize) -> Self {
         let tenth = 0.1 / workers as f64;
-        Self([tenth, tenth, 1.0 / 3.0, 0.5].map(|part| (part, 0.0)))
+        Self([tenth, tenth, 1.0 / 6.0, 1.0 / 3.0, 0.5].map(|part| (part, 0.0)))
+    }
+
+    fn owes(&self, turn: Turn) -> bool {
+        turn.payers().all(|payer| self.0[payer].1 > 0.0)
+    }
+
+    fn pay(&mut self, turn: Option<Turn>, ms: f64) {
+        turn.into_iter().flat_map(Turn::payers).for_each(|payer| self.0[payer].1 -= ms);
     }
 
     /// A slice is paid for ahead, or every idle worker would take the same turn.
     pub fn begin(&mut self, turn: Option<Turn>) {
-        turn.into_iter().for_each(|turn| self.0[turn as usize].1 -= SLICE_MS);
+        self.pay(turn, SLICE_MS);
     }
 
     pub fn end(&mut self, turn: Option<Turn>, work_ms: u64) {
-        turn.into_iter().for_each(|turn| self.0[turn as usize].1 += SLICE_MS - work_ms as f64);
+        self.pay(turn, work_ms as f64 - SLICE_MS);
         for (part, owed_ms) in &mut self.0 {
             *owed_ms = (*owed_ms + *part * work_ms as f64).min(2.0 * SLICE_MS);
         }
@@ -64,22 +79,38 @@ impl Scheduler {
         let is_hand_in = |slot: &Slot, is_put_off| {
             slot.task.share == Share::Backing && self.is_put_off(slot) == is_put_off
         };
+        let first_hand_in = |most_ms| {
+            self.first(Lane::OnTime, |slot| {
+                let counts = is_hand_in(slot, false) && slot.task.terms.time.ms <= most_ms;
+                counts.then(|| self.order(slot, slot.task.due_ms))
+            })
+        };
         let on_time = first(Lane::OnTime);
         let taker = |turn| match turn {
             Turn::Trial => first(Lane::Trial),
             Turn::Overtime => first(Lane::Overtime),
-            Turn::Backing => self.first(Lane::OnTime, |slot| {
-                let lead_ms = if slot.task.terms.time.ms <= TINY_MS { CREDIT_MS } else { 0 };
-                let due_ms = slot.task.due_ms.saturating_sub(lead_ms);
-                is_hand_in(slot, false).then(|| self.order(slot, due_ms))
-            }),
+            Turn::Tiny => first_hand_in(TINY_MS),
+            Turn::Backing => first_hand_in(u64::MAX),
             Turn::Surplus if is_hand_in(&self.slots[&on_time?], true) => first(Lane::Overtime),
             Turn::Surplus => None,
         };
-        let mut owed = Turn::ALL.into_iter().filter(|&turn| self.turns.0[turn as usize].1 > 0.0);
+        let mut owed = Turn::ALL.into_iter().filter(|&turn| self.turns.owes(turn));
         owed.find_map(|turn| Some((taker(turn)?, Some(turn)))).or_else(|| {
             let slow = || first(Lane::Overtime).or_else(|| first(Lane::Trial));
-            Some((on_time.or_else(slow)?, None))
+            Some((self.oldest_leading_hand_in().or(on_time).or_else(slow)?, None))
+        })
+    }
+
+    /// The hand-ins that go before every included block anyway go by their age. By their length alone,
+    /// short ones would starve a longer one.
+    fn oldest_leading_hand_in(&self) -> Option<Owner> {
+        let place = |slot: &Slot| self.order(slot, self.due_among_all_ms(slot));
+        let ready =
+            self.slots.values().filter(|it| it.task.lane == Lane::OnTime && it.check.is_some());
+        let included = ready.filter(|it| it.task.share != Share::Backing).map(place).min();
+        self.first(Lane::OnTime, |slot| {
+            let leads = !self.is_put_off(slot) && included.is_none_or(|first| place(slot) < first);
+            leads.then(|| self.order(slot, slot.task.due_ms))
         })
     }
 
