@@ -60,7 +60,7 @@ fn a_gateway_starts_after_half_of_the_validators_have_moved() {
 #[test]
 fn validators_and_clients_follow_signed_moves() {
     let mut network = Network::found();
-    let mut running = network.start_all();
+    let (mut running, first_cards) = (network.start_all(), cards(&network));
     for mover in [3, 2, 1] {
         running[mover].terminate();
         let (listen, api) = (free_address(), free_address());
@@ -85,6 +85,27 @@ fn validators_and_clients_follow_signed_moves() {
         command.args(words).arg("--genesis=genesis.json").current_dir(network.dir.path());
         assert!(command.status().unwrap().success());
     }
+    // Bug 861.
+    for (cards, words) in [(first_cards, "has moved since"), (cards(&network), "planned 4")] {
+        let mut plan = lattice();
+        plan.args(["ceremony", "plan", "--folder=shared", "--follows=genesis.json"]).args(cards);
+        let said = plan.current_dir(network.dir.path()).output().unwrap().stderr;
+        let said = String::from_utf8(said).unwrap();
+        // Now and then, two of the random ports are one turn apart.
+        assert!(said.contains(words) || said.contains("no free port in turn"), "{said}");
+    }
+}
+
+/// Files with each validator's card, for where it is now.
+fn cards(network: &Network) -> [std::path::PathBuf; 4] {
+    [0, 1, 2, 3].map(|n| {
+        let lattice_node::Config { listen, api, .. } = network.configs[n];
+        let words = format!("keygen --show {n}.key --validator={listen} --api=http://{api}");
+        let shown = lattice().args(words.split(' ')).current_dir(network.dir.path()).output();
+        let path = network.dir.path().join(format!("{}.card", listen.port()));
+        std::fs::write(&path, shown.unwrap().stdout).unwrap();
+        path
+    })
 }
 
 /// Bug 761.

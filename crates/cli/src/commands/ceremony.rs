@@ -113,11 +113,20 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     }
     let mut params = gather.caps.apply(Params::with_block_time(gather.block_time_ms));
     let (mut registrar, mut following) = (gather.registrar, None);
-    if let Some(old) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
-        let old = tokio::runtime::Runtime::new()?.block_on(follows::locate(Client::new(old)))?;
+    if let Some(first) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
+        let locating = follows::locate(Client::new(first.clone()));
+        let old = tokio::runtime::Runtime::new()?.block_on(locating)?;
         params = gather.given.over(old.params(), &params)?;
         registrar = registrar.or(Some(old.genesis().registrar));
         following = Some(gather.follows.seat(&old, &mut cards)?);
+        for card in &cards {
+            ensure!(
+                !card.is_outdated(&first, &old),
+                "{} has moved since its card was made; its owner can print another with \
+                 `lattice keygen --show`",
+                card.identity
+            );
+        }
     }
     let plan =
         Plan::following(params, registrar.context("a registrar is needed")?, cards, following)?;

@@ -38,6 +38,8 @@ pub struct Sockets {
     tls: crate::tls::Options,
     #[arg(skip)]
     former_tls: Option<TlsFiles>,
+    #[arg(skip = Config::default_api())]
+    pub behind_a_proxy: SocketAddr,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -76,6 +78,12 @@ impl Sockets {
         Ok(self)
     }
 
+    /// Whether `config` has the addresses that were given.
+    pub fn agree_with(&self, config: &Config) -> bool {
+        self.listen.is_none_or(|it| it == config.listen)
+            && self.api.is_none_or(|it| it == config.api)
+    }
+
     /// A new validator's configuration, with its files in its home.
     pub fn config(self, identity: &Identity, data: Option<PathBuf>) -> anyhow::Result<Config> {
         let member = &identity.validator_set.genesis().validators[usize::from(identity.me)];
@@ -90,7 +98,7 @@ impl Sockets {
                 .listen
                 .or_else(|| bound_for(&member.address))
                 .context("its card has no port; use --listen")?,
-            api: self.api.or(published).unwrap_or_else(Config::default_api),
+            api: self.api.or(published).unwrap_or(self.behind_a_proxy),
             tls,
             reads_per_second: None,
             checkers: None,

@@ -1,12 +1,16 @@
 //! R13: what a plan has if it founds the next epoch of a running network.
 
 use super::Card;
+use crate::Config;
 use anyhow::{Context, ensure};
 use lattice_protocol::{
     Digest, Genesis, PublicKey, Seats, Succession, ValidatorIndex, ValidatorSet,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 /// The URLs go onto the old relay chain in one entry.
 pub const MOST_URL_BYTES: usize = 100 << 10;
@@ -37,13 +41,36 @@ fn shifted(place: &str, turn: u16) -> Option<String> {
     Some(format!("{host}:{}{path}", port.parse::<u16>().ok()?.checked_add(turn * PORT_STEP)?))
 }
 
+fn turn_of(card: &str, in_use: &str) -> Option<u16> {
+    (0..TURNS).find(|&turn| shifted(card, turn).as_deref() == Some(in_use))
+}
+
 /// The card's place whose turn comes after that of the one `in_use`. A new place has the first turn.
 fn next_place(card: &str, in_use: Option<&String>) -> Option<String> {
-    let turn = (0..TURNS).find(|&turn| in_use.is_some() && shifted(card, turn).as_ref() == in_use);
+    let turn = in_use.and_then(|in_use| turn_of(card, in_use));
     shifted(card, turn.map_or(0, |turn| (turn + 1) % TURNS))
 }
 
+impl Card {
+    /// Whether it names an address or a URL that its validator had at `first`, and has left by `now`.
+    pub fn is_outdated(&self, first: &ValidatorSet, now: &ValidatorSet) -> bool {
+        let names = |set: &ValidatorSet| {
+            let member = set.member(set.index_of(&self.identity)?)?;
+            Some([turn_of(&self.address, &member.address), turn_of(&self.api, &member.api)])
+        };
+        let mut both = names(first).into_iter().flatten().zip(names(now).into_iter().flatten());
+        both.any(|(first, now)| first.is_some() && now.is_none())
+    }
+}
+
 impl Following {
+    /// Where a validator behind a proxy serves its API. That port takes turns too.
+    pub fn default_api(&self) -> SocketAddr {
+        let (first, turn) =
+            (Config::default_api(), self.epoch.saturating_sub(1) % u32::from(TURNS));
+        SocketAddr::new(first.ip(), first.port() + turn as u16 * PORT_STEP)
+    }
+
     /// `cards` are the next epoch's validators. `replaced` gives the index that a new key takes over,
     /// with any punishment. The `pardoned` are rid of theirs.
     pub fn new(
@@ -119,4 +146,17 @@ fn ports_are_used_in_turn() {
     for stuck in ["https://a", "https://[::1]/relay", "a:65500"] {
         assert_eq!(after(stuck, stuck), None);
     }
+}
+
+/// Bug 861.
+#[cfg(test)]
+#[test]
+fn behind_a_proxy_three_epochs_in_a_row_have_ports_of_their_own() {
+    let place = |index| (format!("{index}:1"), format!("http://{index}:2"));
+    let founded =
+        lattice_protocol::deal(&mut rand::rng(), 4, Default::default(), Vec::new(), place);
+    let old = ValidatorSet::new(founded.genesis).unwrap();
+    let second = Following::new(&old, &[], &BTreeMap::new(), &[]).unwrap();
+    let port = |epoch| Following { epoch, ..second.clone() }.default_api().port();
+    assert_eq!([1, 2, 3, 4].map(port), [Config::default_api().port(), 7580, 7680, 7480]);
 }

@@ -72,12 +72,13 @@ struct Request {
 }
 
 impl Join {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(mut self) -> anyhow::Result<()> {
         logs::init();
         let plan = Plan::load(&self.folder, self.plan)?;
         let follows = plan.follows();
         let follows =
             follows.context("that plan founds a new network; use `lattice ceremony attend`")?;
+        self.sockets.behind_a_proxy = follows.default_api();
         let former = self.config.as_deref().map(Config::load).transpose()?;
         let old = former.as_ref().map(|config| read_genesis(&config.genesis)).transpose()?;
         ensure!(
@@ -129,7 +130,13 @@ impl Join {
             return Ok(());
         }
         let keys = keyfile::read(&home.join("validator.key"), passphrase.as_deref())?;
-        if !path.exists() {
+        if path.exists() {
+            ensure!(
+                self.sockets.agree_with(&Config::load_with(&path, |_| None)?),
+                "{} has another `listen` or `api` than you gave; change it there too",
+                path.display()
+            );
+        } else {
             let adopted = async {
                 tokio::select! {
                     adopted = request.adopted(&charter) => adopted,
