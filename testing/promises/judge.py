@@ -245,11 +245,17 @@ def valid(h):
             yield f"{info['name']} #{h.headers[block]['number']} is final under other rules than {show(e)} names"
 
 
+def suffices(faulty, level, approvals):
+    """R6. Among up to 17 validators, that is always `faulty` + 1."""
+    ways = sum(math.comb(faulty, k) * level**k * (100 - level) ** (faulty - k) for k in range(approvals, faulty + 1))
+    return ways * 2**30 * 100 <= 100**faulty
+
+
 @rule
 def earned(h):
     for e, status in h.statuses:
         if status["stage"] == "final" and (line := status.get("timeline")):
-            approved = (line["approvals"] or 0) > h.faulty or line["votes_valid"] >= h.n - h.faulty
+            approved = suffices(h.faulty, line["level"] or 100, line["approvals"] or 0) or line["votes_valid"] >= h.n - h.faulty
             if len(set(line["backers"])) < 2 or line["receipts"] < h.n - h.faulty or not approved:
                 yield f"{show(e)} with {line}"
 
