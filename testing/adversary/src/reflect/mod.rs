@@ -5,9 +5,18 @@ mod edit;
 mod engine;
 mod field;
 mod kind;
+mod liars;
+mod rule;
 mod sign;
 
 pub use edit::{Edge, Edits, Heard};
 pub use field::Field;
 pub use kind::Kind;
+pub use liars::{Liars, Lies, Packet, Sends};
+pub use rule::{Action, Peers, Rule, Who};
 pub use sign::Keys;
+
+/// A strategy's file leaves such values out.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

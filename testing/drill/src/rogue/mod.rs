@@ -8,6 +8,7 @@ mod cut;
 mod flood;
 mod gateway;
 mod slow;
+mod strategy;
 
 pub use flood::flood;
 pub(crate) use flood::{Flood, HELD_OPEN};
@@ -22,7 +23,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use commonware_runtime::Supervisor;
-use lattice_adversary::{Liar, Plot};
+use lattice_adversary::{Liar, Plot, reflect::Lies};
 use lattice_files as files;
 use lattice_net::{
     Network,
@@ -46,6 +47,8 @@ const CLOCK_FILE: &str = "clock";
 pub(crate) struct Orders {
     attack: Option<Attacker>,
     allies: Vec<ValidatorIndex>,
+    /// No scenario has these. `testing/promises` gives them to every validator, the honest too.
+    lies: Option<Lies>,
     strikes: Vec<Strike>,
     links: Option<Links>,
     place: Option<Place>,
@@ -65,7 +68,15 @@ impl Orders {
         let strikes: Vec<_> = inside.cloned().collect();
         let (allies, clock) = (plan.attackers.keys().copied().collect(), root.join(CLOCK_FILE));
         let needs_seam = attack.is_some() || !strikes.is_empty() || plan.links.is_some();
-        needs_seam.then_some(Self { attack, allies, strikes, links: plan.links, place, clock })
+        needs_seam.then_some(Self {
+            attack,
+            allies,
+            lies: None,
+            strikes,
+            links: plan.links,
+            place,
+            clock,
+        })
     }
 
     pub fn start_clock(root: &Path, started_ms: u64) -> io::Result<()> {
@@ -98,6 +109,7 @@ impl Schedule {
 struct Rogue {
     schedule: Arc<Schedule>,
     liar: Option<Liar>,
+    validator: Arc<OnceLock<Handle>>,
 }
 
 /// Runs a validator under the orders that a drill wrote for it.
@@ -106,7 +118,7 @@ pub fn run(config: Config, orders: &Path) -> Result<()> {
     let orders = serde_json::from_slice(&text).context("the orders are malformed")?;
     let schedule = Arc::new(Schedule { orders, started_ms: OnceLock::new() });
     schedule.read_clock();
-    lattice_node::run(config, Box::new(Rogue { schedule, liar: None }))
+    lattice_node::run(config, Box::new(Rogue { schedule, liar: None, validator: Arc::default() }))
 }
 
 impl Seams for Rogue {
@@ -119,7 +131,10 @@ impl Seams for Rogue {
     }
 
     fn network(&mut self, parts: &Parts, mut network: Network) -> Network {
-        let Orders { attack, allies, .. } = &self.schedule.orders;
+        let Orders { attack, allies, lies, .. } = &self.schedule.orders;
+        if let Some(lies) = lies {
+            network = strategy::wrap(network, lies, allies, parts, self.validator.clone());
+        }
         if let Some(Attacker { behaviours, .. }) = attack.clone() {
             let (allies, accusers) = (allies.clone(), allies.clone());
             let plot = Plot { behaviours, allies, accusers, from_ms: NEVER };
@@ -145,6 +160,9 @@ impl Seams for Rogue {
     }
 
     fn started(&mut self, validator: Handle) {
+        if self.schedule.orders.lies.is_some() {
+            self.validator.get_or_init(|| validator.clone());
+        }
         if let Some(liar) = &self.liar {
             liar.started(validator);
         }

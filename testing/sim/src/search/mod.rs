@@ -7,10 +7,8 @@
 
 mod explore;
 mod judge;
-mod liars;
 mod play;
 mod producers;
-mod rule;
 mod shrink;
 mod strategy;
 mod vary;
@@ -18,11 +16,7 @@ mod vary_rule;
 
 pub use explore::{Bounds, Trial, explore, winners};
 pub use judge::{Judge, Score};
+pub use lattice_adversary::reflect::{Action, Peers, Rule, Who};
 pub use play::Wait;
-pub use rule::{Action, Peers, Rule, Who};
 pub use shrink::shrink;
 pub use strategy::{Chains, Fault, Hostile, Seats, Strategy, Trouble};
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}

@@ -1,11 +1,8 @@
 //! Plays one strategy, and finds an honest block's longest wait.
 
-use super::{
-    Fault, Strategy, Trouble,
-    liars::{Liars, Sends},
-    producers::Batches,
-};
+use super::{Fault, Strategy, Trouble, producers::Batches};
 use crate::{Failure, Packet, Setup, World, process, simulate};
+use lattice_adversary::reflect::{Keys, Liars, Sends};
 use lattice_protocol::{Entry, Signed, ValidatorIndex, Verdict, Votes};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -82,7 +79,12 @@ async fn play(world: &mut World, strategy: &Strategy, setup: &Setup, patience: P
     let seats: Vec<_> = setup.liars.iter().map(|liar| liar.0).collect();
     seats.iter().for_each(|&liar| world.machine(liar).lie_from_ms(lies_ms));
     let mut accusers = seats.clone().into_iter().cycle();
-    let liars = Liars::new(strategy, seats, world);
+    let keys_of = |&liar: &ValidatorIndex| {
+        let keys = world.machines[usize::from(liar)].keys.clone();
+        (liar, Keys::new(world.validator_set().clone(), keys, liar))
+    };
+    let (keys, honest) = (seats.iter().map(keys_of).collect(), world.checker().honest().to_vec());
+    let liars = Liars::new(&strategy.lies(), seats, honest, keys);
     let meddler = Meddler { liars, thin: Vec::new(), free_at: Duration::ZERO, packets: 0 };
     let meddler = Arc::new(Mutex::new(meddler));
     let shared = meddler.clone();

@@ -1,8 +1,10 @@
 //! A strategy, as its file holds it. Nothing in it depends on the size of the network.
 
-use super::{Rule, is_default};
 use crate::{Conduct, Hardware, Load, Setup};
-use lattice_adversary::Behaviour;
+use lattice_adversary::{
+    Behaviour,
+    reflect::{Lies, Rule, is_default},
+};
 use lattice_protocol::{Params, Thresholds, ValidatorIndex};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -150,6 +152,11 @@ impl Strategy {
     pub fn control(&self) -> Self {
         let quiet = Self::new(self.seed, self.validators, self.duration_s, self.honest);
         Self { behaviours: vec![Behaviour::Silent], ..quiet }
+    }
+
+    pub(super) fn lies(&self) -> Lies {
+        let abstain_from_ms = self.abstain.then_some(self.abstain_after_ms);
+        Lies { seed: self.seed, abstain_from_ms, rules: self.rules.clone() }
     }
 
     /// The default genesis on the reference hardware.

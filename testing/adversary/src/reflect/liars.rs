@@ -1,19 +1,37 @@
 //! Applies a strategy's rules to packets. The liars share all that any of them hears.
 
-use super::{Action, Peers, Rule, Strategy, Who};
-use crate::{Packet, World};
+use super::{Action, Field, Heard, Keys, Kind, Peers, Rule, Who};
 use bytes::Bytes;
-use lattice_adversary::reflect::{Field, Heard, Keys, Kind};
+use lattice_net::Lane;
 use lattice_protocol::ValidatorIndex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 use std::{cell::LazyCell, collections::BTreeMap, iter::repeat_n, time::Duration};
+
+/// One message on its way to one validator.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: ValidatorIndex,
+    pub to: ValidatorIndex,
+    pub lane: Lane,
+    pub bytes: Bytes,
+}
 
 /// Packets, each with its delay.
 pub type Sends = Vec<(Duration, Packet)>;
 
 /// Larger messages are not kept as examples, since reading them again and again is slow.
 const EXAMPLE_BYTES: usize = 64 << 10;
+
+/// The part of a strategy that is about messages.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lies {
+    pub seed: u64,
+    /// From then on the liars sign nothing but accusations.
+    pub abstain_from_ms: Option<u64>,
+    pub rules: Vec<Rule>,
+}
 
 /// A rule, for one of its kinds.
 struct Active {
@@ -42,27 +60,29 @@ pub struct Liars {
 }
 
 impl Liars {
-    pub fn new(strategy: &Strategy, liars: Vec<ValidatorIndex>, world: &World) -> Self {
-        let keys = |&liar: &ValidatorIndex| {
-            let keys = world.machines[usize::from(liar)].keys.clone();
-            (liar, Keys::new(world.validator_set().clone(), keys, liar))
-        };
+    /// Only the liars whose `keys` are given sign what they edit.
+    pub fn new(
+        lies: &Lies,
+        liars: Vec<ValidatorIndex>,
+        honest: Vec<ValidatorIndex>,
+        keys: BTreeMap<ValidatorIndex, Keys>,
+    ) -> Self {
         let activate = |rule: &Rule| {
             let active = |kind| Active { rule: rule.clone(), kind, example: None, turn: None };
             Vec::from_iter(rule.kinds().into_iter().map(active))
         };
         Self {
-            keys: liars.iter().map(keys).collect(),
+            keys,
             liars,
-            honest: world.checker().honest().to_vec(),
-            abstain_from_ms: strategy.abstain.then_some(strategy.abstain_after_ms),
-            rules: strategy.rules.iter().flat_map(activate).collect(),
+            honest,
+            abstain_from_ms: lies.abstain_from_ms,
+            rules: lies.rules.iter().flat_map(activate).collect(),
             newest: BTreeMap::new(),
             hearings: 0,
             heard: Heard::default(),
             leaders: Vec::new(),
             age_ms: None,
-            rng: ChaCha8Rng::seed_from_u64(strategy.seed),
+            rng: ChaCha8Rng::seed_from_u64(lies.seed),
         }
     }
 
@@ -166,7 +186,7 @@ impl Liars {
     }
 
     fn is_liar(&self, validator: ValidatorIndex) -> bool {
-        self.keys.contains_key(&validator)
+        self.liars.contains(&validator)
     }
 
     fn turn(&self, rule: &Rule) -> u64 {

@@ -1,7 +1,6 @@
 //! What liars do with one kind of message.
 
-use super::is_default;
-use lattice_adversary::reflect::{Edits, Kind};
+use super::{Edits, Kind, is_default};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
