@@ -8,7 +8,7 @@ use lattice_net::Threads;
 use lattice_protocol::{ValidatorIndex, ValidatorSet};
 
 /// From this many validators for each core on, the cores are seldom idle when a message comes.
-const CROWD: usize = 2;
+const CROWD: usize = 1;
 /// From this many on, wakings and syncs are a large part of all that the machine does.
 const THRONG: usize = 8;
 /// Much longer, and producers would take their backers for overdue.

@@ -76,6 +76,7 @@ impl Approver {
             let owed = priority::owed(ctx, &self.assignments, &self.voter);
             self.checker.reconcile(ctx, owed);
         }
+        self.checker.settle(ctx);
         self.collecting.act(ctx);
     }
 

@@ -5,6 +5,7 @@
 
 use super::assignments::{Assignments, Drawn};
 use crate::{
+    availability::fetch::company,
     context::Context,
     disputes::{lapses, voting::Voter},
     scheduler::Share,
@@ -22,6 +23,9 @@ use std::{
 const DISPUTE_DUE_MS: u64 = 12_000;
 /// What each later round adds. Most of those checks are never needed.
 const ROUND_DUE_MS: u64 = 3000;
+/// In a large network that is short of CPU, rounds last so many times as long. The first round's votes
+/// are then only late, and the fetches of later rounds would make them later still.
+const SLOW_ROUNDS: u64 = 3;
 
 /// A block that needs this validator's verdict.
 pub struct Owed {
@@ -124,7 +128,8 @@ fn round(ctx: &Context, pending: &Pending) -> u64 {
 fn is_called(ctx: &Context, pending: &Pending) -> bool {
     pending.dispute.as_ref().is_some_and(|dispute| {
         let age_ms = ctx.state.time_ms() - dispute.opened_ms;
-        participation::has_begun(&ctx.policy, round(ctx, pending), age_ms)
+        let slowing = if company::is_on(ctx) && ctx.is_short_of_cpu() { SLOW_ROUNDS } else { 1 };
+        participation::has_begun(&ctx.policy, round(ctx, pending), age_ms / slowing)
     })
 }
 

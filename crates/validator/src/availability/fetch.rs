@@ -3,6 +3,7 @@
 //! A holder that lies, lacks or is late is replaced, and nothing gathered is ever thrown away. Chunks are
 //! asked for only in [`Fetch::ask`], so that the caller can share a link among its fetches.
 
+pub mod company;
 mod depots;
 
 use crate::{
@@ -40,6 +41,7 @@ pub struct Fetch {
     /// Holders still to be asked in this round, best last. They are ranked at most once a tick.
     unasked: Option<Vec<ValidatorIndex>>,
     asked: BTreeMap<ValidatorIndex, u64>,
+    just_asked: Vec<ValidatorIndex>,
     lacking: Signers,
     /// Those who have said, in any round, that they lack their chunk or that its time is up.
     denials: Denials,
@@ -74,6 +76,7 @@ impl Fetch {
             given: Signers::default(),
             unasked: None,
             asked: BTreeMap::new(),
+            just_asked: Vec::new(),
             lacking: Signers::default(),
             denials: Denials::new(nonce, matches!(purpose, Purpose::Repair(_))),
             began_at: ctx.now,
@@ -247,9 +250,7 @@ impl Fetch {
         let now = ctx.now;
         if let Some(source) = self.source {
             let most_ms = backers_turn_ms(ctx);
-            let least_ms = if ctx.is_starved() { ctx.policy.resend_ms } else { 0 };
-            let timeout_ms = ctx.link.bundle_latency.timeout_ms(&ctx.policy);
-            if now >= self.asked_at + timeout_ms.max(least_ms).min(most_ms) {
+            if now >= self.asked_at + ctx.link.bundle_latency.timeout_ms(&ctx.policy).min(most_ms) {
                 ctx.link.whole.was_late(self.header.bundle_bytes as usize, now);
                 self.blame(ctx, source);
                 self.next_source(ctx);
@@ -283,6 +284,7 @@ impl Fetch {
 
     /// Asks as many more holders as are needed, until `room` bytes are used. Gives the bytes used.
     pub fn ask(&mut self, ctx: &mut Context, room: usize) -> usize {
+        self.just_asked.clear();
         let lacked = if self.source.is_some() { 0 } else { self.hedge.wanted(&ctx.policy) };
         let most = room.div_ceil(self.chunk_bytes);
         let wanted = lacked.min(most);
@@ -300,9 +302,14 @@ impl Fetch {
             return 0;
         }
         let mut unasked = self.unasked.take().unwrap_or_else(|| self.rank(ctx));
-        let mut chosen = unasked.split_off(unasked.len().saturating_sub(wanted));
+        let fresh = std::iter::from_fn(|| unasked.pop()).filter(|&holder| self.is_fresh(holder));
+        self.just_asked = fresh.take(wanted).collect();
+        self.just_asked.reverse();
         self.unasked = Some(unasked);
-        chosen.retain(|&holder| !self.given.contains(holder));
+        self.count_on(ctx, self.just_asked.clone())
+    }
+
+    fn count_on(&mut self, ctx: &mut Context, chosen: Vec<ValidatorIndex>) -> usize {
         chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
         self.asked.extend(chosen.iter().map(|&holder| (holder, ctx.now)));
         let (count, block, purpose) = (chosen.len(), self.block, self.purpose);
@@ -320,20 +327,20 @@ impl Fetch {
 
     /// The holders who are still to be asked, best last.
     fn rank(&self, ctx: &Context) -> Vec<ValidatorIndex> {
-        let is_fresh = |&holder: &_| {
-            !self.given.contains(holder)
-                && !self.asked.contains_key(&holder)
-                && !self.depots.stand_in_for.contains(holder)
-        };
-        ctx.peers.holders().into_iter().rev().filter(is_fresh).collect()
+        ctx.peers.holders().into_iter().rev().filter(|&holder| self.is_fresh(holder)).collect()
+    }
+
+    fn is_fresh(&self, holder: ValidatorIndex) -> bool {
+        !self.given.contains(holder)
+            && !self.asked.contains_key(&holder)
+            && !self.depots.stand_in_for.contains(holder)
     }
 }
 
 /// A chain's backers can lengthen the time-out by answering ever later. Both must have had their
 /// turn, and left time for the chunks, before the block's first team is late.
-/// Among starved validators every answer is later than that, and hundreds of chunks would make it worse.
 fn backers_turn_ms(ctx: &Context) -> u64 {
-    if ctx.is_starved() { ctx.policy.longest_timeout_ms } else { ctx.policy.team_ms / 3 }
+    ctx.policy.team_ms / 3
 }
 
 #[cfg(test)]

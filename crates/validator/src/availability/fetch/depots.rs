@@ -20,6 +20,12 @@ pub struct Depots {
     pub stand_in_for: Signers,
 }
 
+impl Depots {
+    pub fn are_all_asked(&self) -> bool {
+        self.unasked.is_empty()
+    }
+}
+
 impl Fetch {
     /// Asks the block's depots before any holder, if it has some and they have been of use lately.
     pub fn with_depots(mut self, ctx: &Context) -> Self {

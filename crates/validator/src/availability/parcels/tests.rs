@@ -156,9 +156,9 @@ fn depots_are_shunned_ever_longer_until_they_complete_a_fetch() {
     assert!(rebuilds(&mut h, &mut fetch, &block, (&parcels, &[])) && h.ctx.link.shun_ms == 0);
 }
 
-/// Bug 560.
+/// Bugs 560 and 745.
 #[test]
-fn a_starved_checker_takes_the_whole_bundle_and_gives_its_backer_time() {
+fn a_starved_checker_takes_the_whole_bundle_and_waits_no_longer_for_it() {
     for is_starved in [false, true] {
         let (mut h, block, _) = start();
         let now = h.ctx.now;
@@ -167,7 +167,7 @@ fn a_starved_checker_takes_the_whole_bundle_and_gives_its_backer_time() {
         let header = block.header.body.clone();
         let mut fetch = Fetch::start(&mut h.ctx, header, Purpose::Approval, vec![99]);
         h.sent();
-        let asks_holders = [1500, 3000].map(|ms| !asked(&mut h, &mut fetch, ms)[1].is_empty());
-        assert_eq!(asks_holders, [!is_starved, true]);
+        let asks_holders = [600, 100].map(|ms| !asked(&mut h, &mut fetch, ms)[1].is_empty());
+        assert_eq!(asks_holders, [false, true]);
     }
 }
