@@ -3,7 +3,7 @@
 use axum::{Extension, Router, body::Body, routing::post};
 use lattice_http::{
     Code, Problem,
-    server::{Caller, Limits, Permits, receive, send, serve},
+    server::{Caller, Limits, Permits, receive, send, serve, serve_over},
 };
 use std::{
     net::{IpAddr, SocketAddr},
@@ -163,5 +163,32 @@ async fn a_request_that_cannot_be_parsed_gets_a_problem_document() {
         assert!(head.contains("content-type: application/problem+json"), "{request:.40}: {head}");
         let problem: Problem = serde_json::from_str(body).unwrap();
         assert_eq!((&head[9..12], problem.code), ("400", Code::BadRequest));
+    }
+}
+
+/// All that comes back for `request`, from a server whose socket takes 64 bytes at a time.
+async fn through_a_narrow_socket(request: &str, answer: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let narrow = |mut socket: TcpStream| {
+        let (inner, mut outer) = tokio::io::duplex(64);
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut outer, &mut socket).await });
+        inner
+    };
+    let router = Router::new().route("/", post(async move || answer));
+    tokio::spawn(serve_over(narrow, listener, router));
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut all = String::new();
+    stream.read_to_string(&mut all).await.unwrap();
+    all
+}
+
+/// Bug 850. The first request is a proxy's, and the second is refused before its body is read.
+#[tokio::test]
+async fn an_answer_that_ends_its_connection_comes_whole_through_a_busy_socket() {
+    for header in ["Connection: close", "Content-Length: 5000"] {
+        let (request, answer) = (format!("POST / HTTP/1.1\r\n{header}\r\n\r\n"), "a".repeat(9000));
+        let all = through_a_narrow_socket(&request, answer.clone()).await;
+        assert!(all.ends_with(&answer), "{header}: only {} bytes came", all.len());
     }
 }

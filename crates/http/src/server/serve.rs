@@ -26,6 +26,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     num::NonZeroU32,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 use tokio::{
@@ -195,6 +196,7 @@ async fn converse(
 ) {
     let (routes, owed) = (TowerToHyperService::new(router), Owed::default());
     let stream = Filter { stream, owed: owed.clone(), has_held_back: false };
+    let unsent = owed.clone();
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(caller);
         request.extensions_mut().insert(Connection(permit.clone()));
@@ -207,7 +209,13 @@ async fn converse(
         .header_read_timeout(IDLE_TIME)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
-    let end = poll_fn(|context| connection.poll_without_shutdown(context)).await;
+    // Hyper calls a connection done while its last answer still waits in its buffer for the socket.
+    // Each further poll writes more of that.
+    let end = poll_fn(|context| match connection.poll_without_shutdown(context) {
+        Poll::Ready(Ok(())) if unsent.awaits_the_socket() => Poll::Pending,
+        end => end,
+    });
+    let end = end.await;
     let Filter { mut stream, has_held_back, .. } = connection.into_parts().io.into_inner();
     match end {
         Ok(()) => {}

@@ -20,6 +20,8 @@ struct Counts {
     open: usize,
     /// Whether its buffer may hold a part of one.
     is_unflushed: bool,
+    /// Whether the last write had to wait.
+    is_blocked: bool,
 }
 
 /// The answers that routes owe on one connection.
@@ -34,6 +36,11 @@ impl Owed {
         let mut counts = self.0.lock();
         (counts.open, counts.is_unflushed) = (counts.open + 1, true);
         Answer(self.clone())
+    }
+
+    /// If so, the connection's task is woken when the socket has room.
+    pub fn awaits_the_socket(&self) -> bool {
+        self.0.lock().is_blocked
     }
 }
 
@@ -74,7 +81,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Filter<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         if self.owed.0.lock().is_unflushed {
-            return Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+            let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+            self.owed.0.lock().is_blocked = written.is_pending();
+            return written;
         }
         self.has_held_back = true;
         Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()))
