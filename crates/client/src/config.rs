@@ -3,6 +3,8 @@
 use lattice_policy::Backoff;
 use std::time::Duration;
 
+const THIN_BYTES_PER_MS: usize = 500;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// Backers kept at work. Two must sign, so with three one may fail at no cost. A very small
@@ -95,6 +97,13 @@ impl Config {
     /// How many connections to each backer a chain keeps warm. A hand-in holds one for about 0.7 s.
     pub fn warm_lanes(&self, interval_ms: u32) -> usize {
         700_u32.div_ceil(interval_ms.max(100)) as usize
+    }
+
+    /// How long a bundle's first copies may need for a thin link that a queue shares, in whole seconds.
+    /// Liars can make a link seem thin only for large bundles, and only by slowing every recent block.
+    pub fn upload_ms(&self, bundle_bytes: usize, quickest_saving_ms: u64) -> u64 {
+        let by_size_ms = (self.backers_at_work * bundle_bytes / THIN_BYTES_PER_MS) as u64;
+        by_size_ms.min(3 * quickest_saving_ms).min(3 * self.longest_pause_ms) / 1000 * 1000
     }
 
     /// How long a validator may stay silent before another is asked in its place.

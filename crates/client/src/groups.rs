@@ -112,6 +112,13 @@ impl Client {
         typical.unwrap_or(self.silence()).mul_f64(weight(header))
     }
 
+    /// See [`crate::Config::upload_ms`].
+    pub(crate) fn upload_ms(&self, header: &Header) -> u64 {
+        let quickest = self.with_group(&header.chain, |group| group.saving.least());
+        let quickest_ms = quickest.unwrap_or_default().mul_f64(weight(header)).as_millis() as u64;
+        self.0.config.upload_ms(header.bundle_bytes as usize, quickest_ms)
+    }
+
     pub(crate) fn note_saved(&self, candidate: &Candidate, took: Duration) {
         let header = &candidate.header.body;
         self.with_group(&header.chain, |group| {

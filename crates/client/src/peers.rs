@@ -17,6 +17,10 @@ impl Recent {
         self.0.truncate(SAMPLES);
     }
 
+    pub fn least(&self) -> Option<Duration> {
+        self.0.iter().min().copied()
+    }
+
     /// The median, which a slow third cannot move.
     pub fn typical(&self) -> Option<Duration> {
         let mut sorted: Vec<_> = self.0.iter().copied().collect();

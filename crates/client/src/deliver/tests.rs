@@ -28,6 +28,7 @@ impl Play {
                 backlog: Backlog::default(),
                 round_trip_ms: 0,
                 saving_ms: 250,
+                upload_ms: 0,
             },
             rng: StdRng::seed_from_u64(0),
             now: 0,
@@ -414,4 +415,34 @@ fn a_congested_queue_tries_the_whole_group_at_most_twice_and_a_quick_one_never()
     let tries = |(copies, _): (Vec<usize>, _)| copies.iter().filter(|&&sent| sent == 10).count();
     assert!((1..=2).contains(&tries(queue(|sent| 700 * sent as u64))));
     assert_eq!(tries(queue(|_| 900)), 0);
+}
+
+/// How many copies a block has sent so long after its turn began, if it was held until then in a
+/// queue that has lost 20 s.
+fn copies_after_a_hold(bundle_bytes: usize, quickest_saving_ms: u64, after_ms: u64) -> usize {
+    let mut parent = Play::new();
+    parent.view.parent = State::HandingIn;
+    parent.until(10);
+    parent.view.parent = State::Saved;
+    parent.until(20_000);
+    parent.note(Event::Saved(10));
+
+    let mut play = Play::new();
+    (play.view.parent, play.view.saving_ms) = (State::Waiting, 4000);
+    play.view.upload_ms = Config::default().upload_ms(bundle_bytes, quickest_saving_ms);
+    play.until(20_000);
+    (play.view.parent, play.view.backlog) = (State::Saved, parent.machine.backlog());
+    play.until(20_010 + after_ms).iter().map(|(_, to)| to.len()).sum()
+}
+
+/// Bug 851.
+#[test]
+fn a_held_block_asks_its_whole_group_only_once_its_first_copies_can_have_left() {
+    assert_eq!([0, 5990, 6000].map(|ms| copies_after_a_hold(2 << 20, 2000, ms)), [3, 5, 10]);
+}
+
+#[test]
+fn neither_a_small_bundle_nor_a_chain_with_one_quick_block_waits_for_that() {
+    assert_eq!(copies_after_a_hold(100_000, 60_000, 0), 10);
+    assert_eq!(copies_after_a_hold(10 << 20, 300, 0), 10);
 }
