@@ -183,7 +183,7 @@ async fn through_a_narrow_socket(request: &str, answer: String) -> String {
     all
 }
 
-/// Bug 850. The first request is a proxy's, and the second is refused before its body is read.
+/// Bug 850 cut the second answer, which is given before the request's body is read, as a refusal is.
 #[tokio::test]
 async fn an_answer_that_ends_its_connection_comes_whole_through_a_busy_socket() {
     for header in ["Connection: close", "Content-Length: 5000"] {

@@ -78,6 +78,12 @@ impl Backers {
         self.all.entry(index).and_modify(|backer| backer.activity = Activity::Resting(now_ms));
     }
 
+    /// It has not had its turn, so a liar's worthless certificate must not send it to the back.
+    pub fn withdrawn(&mut self, index: ValidatorIndex, now_ms: u64) {
+        self.saved(index, now_ms);
+        self.all.entry(index).and_modify(|backer| backer.asked_ms = 0);
+    }
+
     /// A busy backer knows when room may open, and backing off further would miss the turn.
     pub fn failed(
         &mut self,

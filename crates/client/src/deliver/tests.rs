@@ -446,3 +446,13 @@ fn neither_a_small_bundle_nor_a_chain_with_one_quick_block_waits_for_that() {
     assert_eq!(copies_after_a_hold(100_000, 60_000, 0), 10);
     assert_eq!(copies_after_a_hold(10 << 20, 300, 0), 10);
 }
+
+#[test]
+fn backers_whose_hand_ins_were_withdrawn_keep_their_turn() {
+    let mut play = Play::new();
+    (play.view.group, play.now) = (&GROUP[..5], 10);
+    assert_eq!(play.until(1100), [(10, vec![10, 11, 12]), (1010, vec![13, 14])]);
+    (10..13).for_each(|liar| play.note(Event::Saved(liar)));
+    (13..15).for_each(|honest| play.note(Event::Withdrawn(honest)));
+    assert_eq!(play.until(13_200), [(13_100, vec![13, 14, 10])]);
+}

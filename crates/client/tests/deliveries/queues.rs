@@ -86,3 +86,35 @@ async fn backers_who_are_always_just_in_time_delay_a_whole_window_only_once() {
     let last = last_saved(vec![([3, 4], late), ([5, 6], |_| Duration::ZERO)]).await;
     assert!(last < LONGEST, "the waits add up: {last:?}");
 }
+
+/// Bug 852. Backer 0 gives a certificate after 2.5 s, and the others need 10 s to read a bundle.
+#[tokio::test(start_paused = true)]
+async fn uploads_to_added_backers_end_once_the_block_is_saved() {
+    let network = Network::new(31, "validators");
+    let draft = network.draft(network.info.included, 1 << 20);
+    let saved = HandInStep::Saved(Box::new(network.net.candidate(draft.header.body.clone())));
+    let saved = serde_json::to_string(&saved).unwrap() + "\n";
+    let is_whole = Arc::new(Mutex::new(BTreeMap::new()));
+    let shared = (is_whole.clone(), saved);
+    let client = network.client(move |request: Request| {
+        let (is_whole, saved) = shared.clone();
+        async move {
+            if request.path() != ["hand-in"] || request.is_ask {
+                return ().into_response();
+            }
+            if request.to == 0 {
+                sleep(Duration::from_millis(2500)).await;
+                return saved.into_response();
+            }
+            tokio::spawn(async move {
+                sleep(Duration::from_secs(10)).await;
+                let bundle = to_bytes(request.body, usize::MAX).await;
+                is_whole.lock().insert(request.to, bundle.is_ok());
+            });
+            std::future::pending().await
+        }
+    });
+    timeout(Duration::from_secs(13), client.deliver(&draft, |_| ())).await.unwrap_err();
+    let is_whole = Vec::from_iter(is_whole.lock().clone());
+    assert_eq!(is_whole[..4], [(1, true), (2, true), (3, false), (4, false)]);
+}
