@@ -24,6 +24,11 @@ impl SegmentStore {
         may
     }
 
+    /// Whether it may have records of which it could not even read the keys.
+    pub fn may_have_more(&self) -> bool {
+        !self.shared.index.lock().unread_tails.is_empty()
+    }
+
     /// Whether the disk may be reading nothing at all. That holds from a failed read until another
     /// has worked, and after an outage until all that could not be read has been tried again.
     pub fn may_be_out(&self) -> bool {

@@ -151,11 +151,6 @@ impl Chunks {
         self.floor.store(u64::MAX, Relaxed);
     }
 
-    /// A number that rises with each chunk that could not be read, and is back.
-    pub fn revivals(&self) -> u64 {
-        self.store.revivals()
-    }
-
     /// What they take on the disk.
     pub fn bytes(&self) -> u64 {
         self.store.bytes()

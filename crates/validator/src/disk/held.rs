@@ -79,8 +79,8 @@ struct Reading {
 impl Reading {
     async fn next(&mut self, chunks: &Chunks) -> Option<BlockId> {
         // It may have passed over a chunk that could not be read then.
-        if self.revivals != chunks.revivals() {
-            *self = Self { revivals: chunks.revivals(), ..Self::default() };
+        if self.revivals != chunks.index.revivals() {
+            *self = Self { revivals: chunks.index.revivals(), ..Self::default() };
         }
         while self.page.is_empty() && !self.is_last_page {
             commonware_runtime::reschedule().await;

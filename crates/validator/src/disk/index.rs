@@ -40,6 +40,16 @@ pub trait Index: Send + Sync {
     fn may_be_out(&self) -> bool {
         false
     }
+
+    /// Whether the disk may have records of which it could not even read the keys.
+    fn may_have_more(&self) -> bool {
+        false
+    }
+
+    /// A number that rises with each record that could not be read, and is back.
+    fn revivals(&self) -> u64 {
+        0
+    }
 }
 
 impl Index for SegmentStore {
@@ -75,6 +85,14 @@ impl Index for SegmentStore {
     fn may_be_out(&self) -> bool {
         self.may_be_out()
     }
+
+    fn may_have_more(&self) -> bool {
+        self.may_have_more()
+    }
+
+    fn revivals(&self) -> u64 {
+        self.revivals()
+    }
 }
 
 /// Which chunks this validator holds, and until when.
@@ -107,6 +125,16 @@ impl ChunkIndex {
     /// Whether the disk of the chunks or of the proofs may be reading nothing at all.
     pub fn may_be_out(&self) -> bool {
         self.index.may_be_out() || self.archive.index.may_be_out()
+    }
+
+    /// Whether the disk may have chunks of which it could not even read the ids.
+    pub fn may_have_more(&self) -> bool {
+        self.index.may_have_more()
+    }
+
+    /// A number that rises with each chunk that could not be read, and is back.
+    pub fn revivals(&self) -> u64 {
+        self.index.revivals()
     }
 
     /// Whether a chunk of this block is here, or one of a block that cannot be final without it.

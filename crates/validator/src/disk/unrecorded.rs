@@ -76,25 +76,34 @@ impl ChunkIndex {
     pub fn unrecorded_blocks(&self) -> Vec<(u64, BlockId)> {
         self.unrecorded.sift(|block| self.is_or_was_here(block) && !self.is_final(block))
     }
+
+    /// Notes those that are not final, and counts them.
+    fn recall(&self, mut blocks: Vec<BlockId>) -> usize {
+        blocks.retain(|block| !self.is_final(block));
+        for block in &blocks {
+            let deadline = self.kept_until(block).or(self.lost_until(block)).unwrap_or(0);
+            self.unrecorded.note(*block, deadline.saturating_sub(SPARE_TICKS));
+        }
+        blocks.len()
+    }
 }
 
 impl Chunks {
-    /// Call it once, before any record is read. It asks only the indices.
+    /// Call it before the records are read from the floor on. It asks only the indices.
     pub async fn recall_unrecorded(&self) {
-        let (mut before, mut noted) = (None, 0);
+        let (index, mut before, mut noted) = (&self.index, None, 0);
+        // Damaged chunks are not listed, and one may be damaged or restored meanwhile.
+        index.recall(index.lost(MOST_BLOCKS));
         loop {
             let (blocks, next) = self.list(before, LISTED_AT_ONCE).await;
-            for block in blocks.into_iter().filter(|block| !self.index.is_final(block)) {
-                let deadline = self.index.kept_until(&block).unwrap_or(0);
-                self.index.unrecorded.note(block, deadline.saturating_sub(SPARE_TICKS));
-                noted += 1;
-            }
+            noted += index.recall(blocks);
             if next.is_none() || noted >= MOST_BLOCKS {
-                return;
+                break;
             }
             before = next;
             commonware_runtime::reschedule().await;
         }
+        index.recall(index.lost(MOST_BLOCKS));
     }
 }
 

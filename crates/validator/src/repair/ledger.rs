@@ -38,12 +38,15 @@ pub struct Ledger {
     /// The newest page of each stretch that only peers have, and the record at which the stretch ends.
     holes: BTreeMap<u64, (PageLink, u64)>,
     pub lacking: BTreeMap<u64, Lack>,
-    is_reading: bool,
+    /// How many reviews are under way.
+    reading: u32,
     /// The peer that was last asked for pages, and until when its answer is awaited.
     asked: Option<(ValidatorIndex, u64)>,
     turn: usize,
     /// The count of damaged pages, as last seen.
     losses: u64,
+    /// The count of chunks that had come back from an outage when the reading began.
+    revivals: u64,
     /// The floor by which chunks were last released.
     released: Option<u64>,
 }
@@ -54,9 +57,10 @@ impl Ledger {
         self.read >= Some(end) && self.holes.is_empty()
     }
 
-    /// Whether this run has listed its unrecorded chunks.
-    pub fn has_begun(&self) -> bool {
-        self.read.is_some()
+    /// Whether the list of unrecorded chunks has all that are on the disk.
+    pub fn has_listed_all(&self, ctx: &Context) -> bool {
+        let chunks = &ctx.disk.chunks;
+        self.read.is_some() && !chunks.may_have_more() && self.revivals == chunks.revivals()
     }
 
     /// Whether the newest have been read, even if some old ones are still sought.
@@ -65,8 +69,14 @@ impl Ledger {
     }
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
-        if self.is_reading {
+        if self.reading > 0 {
             return;
+        }
+        // Nobody has looked whether a chunk that is back has a record, so it begins as after a start.
+        let revivals = ctx.disk.chunks.revivals();
+        if std::mem::replace(&mut self.revivals, revivals) != revivals {
+            self.read = None;
+            self.lacking.clear();
         }
         let (floor, losses) = (ctx.state.floor().tick, ctx.disk.pages.losses());
         self.holes.retain(|_, (link, _)| link.tick >= floor);
@@ -87,7 +97,7 @@ impl Ledger {
     }
 
     fn review(&mut self, ctx: &mut Context, start: Start, end: u64) {
-        self.is_reading = true;
+        self.reading += 1;
         let state = ctx.state.clone();
         ctx.job(RepairJob::Review(Review { state, start, end }));
     }
@@ -123,7 +133,7 @@ impl Ledger {
 
     pub fn on_reviewed(&mut self, ctx: &mut Context, reviewed: Reviewed) {
         let Reviewed { read, filled, hole, lacking } = reviewed;
-        self.is_reading = false;
+        self.reading = self.reading.saturating_sub(1);
         self.read = self.read.max(read);
         // Another review may have found the same hole, and a longer one.
         let longer =
@@ -182,5 +192,65 @@ impl Ledger {
         (lack.ruled, lack.held) = (lack.ruled + failed.ruled, lack.held + failed.held);
         lack.oldest = lack.oldest.min(failed.oldest);
         (lack.tick, lack.due_at) = (lack.tick.max(failed.tick), lack.due_at.min(due_at));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        disk::index::{ChunkIndex, Index},
+        harness::Harness,
+        jobs::Job,
+    };
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
+    /// A disk that cannot read a segment, until the first chunk is back.
+    #[derive(Default)]
+    struct Outage(AtomicU64);
+
+    impl Index for Outage {
+        fn kept_until(&self, _: lattice_store::Key) -> Option<u64> {
+            None
+        }
+
+        fn count(&self) -> usize {
+            0
+        }
+
+        fn may_have_more(&self) -> bool {
+            self.revivals() == 0
+        }
+
+        fn revivals(&self) -> u64 {
+            self.0.load(Relaxed)
+        }
+    }
+
+    /// Bug 810.
+    #[test]
+    fn chunks_that_come_back_from_an_outage_are_listed_before_any_peer_gets_the_list() {
+        let (mut h, mut ledger, disk) =
+            (Harness::new(4), Ledger::default(), Arc::<Outage>::default());
+        h.facts().disk.chunks = ChunkIndex::new(disk.clone(), h.ctx.disk.proofs.clone());
+        for revivals in [0, 1] {
+            disk.0.store(revivals, Relaxed);
+            assert!(!ledger.has_listed_all(&h.ctx));
+            ledger.on_tick(&mut h.ctx);
+            assert!(!ledger.has_listed_all(&h.ctx) && !ledger.has_read(0));
+            let [Job::Repair(RepairJob::Review(review))] = &h.jobs()[..] else {
+                panic!("no review")
+            };
+            assert!(matches!(
+                review,
+                Review { start: Start::Newest { is_first: true, .. }, end: 0, .. }
+            ));
+            ledger.on_reviewed(&mut h.ctx, Reviewed { read: Some(0), ..Reviewed::default() });
+            assert_eq!(ledger.has_listed_all(&h.ctx), revivals == 1);
+            h.jobs();
+        }
     }
 }

@@ -43,7 +43,7 @@ fn short_name(block: &BlockId) -> u64 {
 impl Repair {
     /// It answers only once it signs for `tick` no more, and knows which of its chunks have records.
     pub fn on_ask_unrecorded(&mut self, ctx: &mut Context, from: ValidatorIndex, tick: u64) {
-        if !(ctx.synced() && ctx.state.has_lapsed(tick) && self.ledger.has_begun()) {
+        if !(ctx.synced() && ctx.state.has_lapsed(tick) && self.ledger.has_listed_all(ctx)) {
             return;
         }
         if !ctx.peers.spend(from, Budget::Repair, LIST_PRICE_US, ctx.now) {
