@@ -115,7 +115,9 @@ impl Repair {
         }
         if settled >= ctx.thresholds().quorum() || tick < ctx.state.floor().tick {
             self.lists = None;
-            self.gaps.retain(|_, gap| !gap.is_listed);
+            // A chunk that has just been written joins this validator's own list when its job reports.
+            let is_written = |block: &_| ctx.disk.chunks.lasts(block, tick);
+            self.gaps.retain(|block, gap| !gap.is_listed || gap.restoring && is_written(block));
             self.start = Start::over(ctx);
         }
     }

@@ -411,3 +411,18 @@ fn lists_disprove_what_few_hold_and_never_a_block_that_may_be_saved() {
     rig.pass(100);
     assert!(rig.is_marked);
 }
+
+/// Bug 900. The index shows a chunk a moment before its job reports.
+#[test]
+fn a_listed_chunk_is_listed_here_too_even_if_the_lists_end_while_it_is_written() {
+    let mut rig = Rig { h: Harness::new(7), ..Rig::new(false, Vec::new()) };
+    rig.h.facts().disk.is_intact = Box::new(|| false);
+    rig.tick(VOTE_TICKS + 2);
+    (3..6).for_each(|peer| rig.repair.on_unrecorded(peer, (1, 0), &[block(0)]));
+    assert_eq!([rig.wait(), rig.wait()].concat(), [block(0)]);
+    rig.h.hold_until(block(0), 1);
+    rig.pass(0);
+    rig.repair.on_outcome(&mut rig.h.ctx, block(0), Outcome::Restored(1));
+    assert!(rig.is_done());
+    assert_eq!(rig.h.ctx.disk.chunks.unrecorded_blocks(), [(1, block(0))]);
+}
