@@ -6,6 +6,7 @@ use crate::{
     wire::Message,
 };
 use lattice_policy::{Config, window::Window};
+use lattice_protocol::{Machines, Params, Reservation};
 use lattice_relay::testing::{Net, chain};
 use std::sync::LazyLock;
 
@@ -118,6 +119,27 @@ fn a_block_is_not_fetched_while_its_check_would_be_far_back_in_the_queue() {
     (1..1000).for_each(|check| h.ctx.scheduler.remove(Owner::HandIn(check)));
     checker.on_tick(&mut h.ctx);
     assert_eq!(checker.begun(), [0, 1]);
+}
+
+/// Bug 901.
+#[test]
+fn a_spared_chains_block_is_fetched_however_long_the_queue_is() {
+    let params = Params { machines: Machines::AMPLE, ..Params::default() };
+    let mut net = Net::founded(10, 40, params, |it| {
+        it.reservation = Reservation::full(if it.name == chain(0) { 100 } else { 3000 });
+    });
+    net.step(&net.commitments_due());
+    let (mut h, mut checker) = (Harness::of(net, 0), Checker::default());
+    h.facts().policy = Arc::new(Config { large_network: 0, ..Config::default() });
+    let (now, thresholds) = (h.ctx.now, h.ctx.thresholds());
+    h.ctx.overload.on_sign(now);
+    h.ctx.scheduler.choose_spared(thresholds, &h.net.state);
+    assert!(h.ctx.scheduler.is_spared(&chain(0)));
+    queue(&mut h, 1000, 100_000);
+    let mut owed = owed_for(&mut h, &[0, 1], 1000);
+    owed.iter_mut().for_each(|owed| owed.rank = 150_000);
+    checker.reconcile(&mut h.ctx, owed);
+    assert_eq!(checker.begun(), [0]);
 }
 
 #[test]
