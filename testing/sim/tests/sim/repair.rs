@@ -320,7 +320,7 @@ fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
             .expect("they get records", 60_000, |world| (flood(world), records(world) > 20).1)
             .await;
         wipe(world);
-        world.expect("repair is done", 90_000, |world| (flood(world), is_done(world)).1).await;
+        world.expect("repair is done", 60_000, |world| (flood(world), is_done(world)).1).await;
         world.require(world.holds(VICTIM, &truth), "the chunk is back");
     })
     .unwrap();

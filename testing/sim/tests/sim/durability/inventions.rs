@@ -12,6 +12,8 @@ use rand::SeedableRng;
 use std::collections::BTreeMap;
 
 const VICTIM: u16 = 3;
+/// The chain may make a bundle of this size.
+const ALLOWED_BYTES: u32 = 1000;
 
 #[derive(Clone, Copy)]
 enum Signer {
@@ -29,8 +31,9 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
         world.run_heights(2).await;
         let validator_set = world.validator_set().clone();
         let thresholds = validator_set.thresholds();
-        let encoding =
-            Code::new(6, thresholds.data_chunks()).encode(&vec![7; bundle_bytes as usize]);
+        let (code, bundle) =
+            (Code::new(6, thresholds.data_chunks()), vec![7; bundle_bytes as usize]);
+        let encoding = code.encode(&bundle);
         let stranger =
             SigningKey::new(&Seed::random(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1)));
         let (model, chunk_root) = (orphan(world).header.body.clone(), Digest(encoding.root()));
@@ -43,6 +46,14 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
             }
         };
         let headers: BTreeMap<_, _> = (1000..1100).map(invent).collect();
+        // The checker rejects an honest vote for any other block.
+        let is_allowed = matches!((bundle_bytes, signer), (ALLOWED_BYTES, Some(Signer::Producer)));
+        let may_be_held = if is_allowed { 3 } else { 0 };
+        let allowed = Vec::from_iter(headers.values().take(may_be_held).cloned().map(|header| {
+            let (chunks, bundle) = (code.encode(&bundle), bundle.clone().into());
+            Arc::new(Truth { header, bundle, chunks, flaw: None, cost: Default::default() })
+        }));
+        allowed.iter().for_each(|truth| world.checker().made(truth.clone()));
         let mut packets = Vec::new();
         let tick = world.handle(2).unwrap().state().tick();
         let mut send_to = |from, to, message: Message| {
@@ -83,7 +94,8 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
         packets.into_iter().for_each(|packet| _ = world.net().inject(packet));
         forge_for(world, &send, 45_000, |_| false).await;
         let records = world.handle(VICTIM).unwrap().state().records().end();
-        assert_eq!(records, 0, "only what an honest holder takes gets a record");
+        assert_eq!(records, allowed.len() as u64, "only what an honest holder takes gets a record");
+        assert!(allowed.iter().all(|truth| world.holds(VICTIM, truth)));
         grown = world.machine(VICTIM).disk.used_bytes().saturating_sub(before);
     })
     .unwrap();
@@ -94,6 +106,12 @@ fn growth(bundle_bytes: u32, signer: Option<Signer>) -> u64 {
 #[ignore = "slow"]
 fn control_a_disk_hardly_grows_while_liars_invent_nothing() {
     assert!(growth(1_000_000, None) < 500_000);
+}
+
+#[test]
+#[ignore = "slow"]
+fn control_inventions_within_the_chains_limits_reach_the_victims_disk() {
+    assert!(growth(ALLOWED_BYTES, Some(Signer::Producer)) < 500_000);
 }
 
 #[test]
@@ -109,8 +127,10 @@ fn a_bundle_beyond_the_networks_limit_is_never_rebuilt() {
 #[test]
 #[ignore = "slow"]
 fn blocks_that_no_producer_signed_take_no_room_on_disk() {
-    let grown = growth(1_000_000, Some(Signer::Stranger));
-    assert!(grown < 500_000, "the disk grew by {grown} bytes");
+    for bundle_bytes in [1_000_000, ALLOWED_BYTES] {
+        let grown = growth(bundle_bytes, Some(Signer::Stranger));
+        assert!(grown < 500_000, "the disk grew by {grown} bytes");
+    }
 }
 
 #[test]
