@@ -2,7 +2,7 @@
 
 ## The outside check at the end of the third round
 
-**These results are older than the last round's fixes.** [The second check's record](../testing/promises/RESULTS.md) has the runs since, each with its commit.
+**These results are older than the last round's fixes.** [The second check's record](promises-before-the-first-release.md) has the runs since, each with its commit.
 
 Each form ran once on commit ea42361, on six cores of a busy machine, and all three passed. The run before it, on 53458ec,
 [failed](outside-third-round.md#what-it-found): a repair took 108 s, where the check allows 90. The system was changed for that, and the limit was not.

@@ -1,4 +1,6 @@
-# Every run of this check
+# The promises, checked from outside before the first release
+
+These are the runs of [`testing/promises`](../testing/promises/README.md) up to d7b9d78.
 
 | commit | what ran | result |
 |---|---|---|
