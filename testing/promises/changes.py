@@ -77,13 +77,13 @@ def read(net: Net, server: Server) -> None:
             net.thread(net.ask, server, rng.choice([*paths, f"/v1/chains/{chain}/final/{number}"]))
 
 
-def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int) -> dict[int, Server]:
+def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int, follows: str = "") -> dict[int, Server]:
     """Each operator's one command, not yet started. A leaver's runs at once."""
     for i in members:
         place = ("--validator", f"{net.host}:{19000 + i}", "--api", f"http://{net.host}:{19500 + i}")
         key = ("--show", old[i].home / "validator.key") if i in old else (f"new{i}/seed.key",)
         (net.folder / f"{i}.card").write_text(net.must("keygen", *key, *place))
-    shared, genesis = net.folder / "shared", next(iter(old.values())).home / "genesis.json"
+    shared, genesis = net.folder / "shared", follows or next(iter(old.values())).home / "genesis.json"
     plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *(f"{i}.card" for i in members))
     join, new = ["change", "join", "--folder", str(shared), "--plan", plan], {}
     for i in {*old, *members}:

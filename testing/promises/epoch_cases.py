@@ -67,12 +67,24 @@ def lying_change(net: Net) -> bool:
     return changes.conclude(net, list(new.values()), teams)
 
 
-def judge_both_epochs(h, earliest_end):
+def relay(h):
+    """Each epoch has its own relay chain."""
+    for is_old in (True, False):
+        http = [e for e in h.http if (e["at"] in h.honest) == is_old]
+        proofs = [e for e in h.proofs if bool(e["got"].get("links")) != is_old]
+        yield from judge.relay(SimpleNamespace(http=http, proofs=proofs))
+
+
+def excuse_the_end(h, earliest_end):
     """One of each epoch fails at a time, so the only outage is the old ones' end, which excuses only them."""
     [[ending, _]], h.outages = h.outages, []
     h.reads = [e for e in h.reads if e["at"] not in h.honest or e["t"] < ending or e["status"] not in (0, 503)]
     h.of["exit"] = [e for e in h.of["exit"] if e["code"] or e["at"] not in h.honest or e["t"] < earliest_end]
-    first = {e["got"]["ruling"]["block"] for e in h.proofs if not e["got"].get("links")}
+    return h
+
+
+def judge_both_epochs(h):
+    first = {e["got"]["ruling"]["block"] for e in h.proofs if not e["got"].get("links")} & h.final.keys()
     is_moved = [e["at"] in h.honest and (e["got"] or {}).get("code") == "moved" for e in h.reads]
     moved, h.reads = ([e for e, it in zip(h.reads, is_moved, strict=True) if it == side] for side in (True, False))
 
@@ -81,13 +93,6 @@ def judge_both_epochs(h, earliest_end):
         for e in moved:
             if e["part"] in ("bundle", "proof") and e["block"] in first and h.final[e["block"]] < e["t0"]:
                 yield from [judge.show(e)] * h.young(e["block"], e["t"], 1 + (e["part"] == "proof"))
-
-    def relay(h):
-        """Each epoch has its own relay chain."""
-        for is_old in (True, False):
-            http = [e for e in h.http if (e["at"] in h.honest) == is_old]
-            proofs = [e for e in h.proofs if bool(e["got"].get("links")) != is_old]
-            yield from judge.relay(SimpleNamespace(http=http, proofs=proofs))
 
     return verdict(h, closed=closed, relay=relay)
 
@@ -140,7 +145,7 @@ def retires(net: Net) -> bool:
     idle.due(2)
     drain(net, producers)
     each(read_archive, net.gateways)
-    held = judge_both_epochs(history(net), began + 2 * net.retention_s + 60)
+    held = judge_both_epochs(excuse_the_end(history(net), began + 2 * net.retention_s + 60))
     return held and left == {"data-"} and set(tips) == {200}
 
 

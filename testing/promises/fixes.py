@@ -301,16 +301,6 @@ def blackouts(net):
     everybody = v + net.gateways
     net.register("rivals"), net.thread(rivals, net)
 
-    def cut_power():
-        for server in everybody:
-            server.fail("down")
-        for server in everybody:
-            if process := server.process:
-                process.send_signal(signal.SIGSTOP)
-        each(Server.kill, everybody)
-        for server in everybody:
-            power.cut(server, rng)
-
     def ready(server):
         deadline = net.now() + 60
         while net.ask(server, "/readyz", timeout=3)["status"] != 200:
@@ -329,9 +319,9 @@ def blackouts(net):
         if turn % 4 == 2:
             victim.wipe(), power.plug_in(victim), bring_back([victim])
         [producer.due(5) for producer in producers], sleep(rng.uniform(0.05, 0.5))
-        cut_power()
+        power.cut_all(everybody, rng)
         if turn % 4 == 3:
-            each(Server.start, everybody), sleep(rng.uniform(0.02, 0.6)), cut_power()
+            each(Server.start, everybody), sleep(rng.uniform(0.02, 0.6)), power.cut_all(everybody, rng)
         # The gateways stay off, since they would hand a lost block in again. So does one validator.
         # Repair cannot end meanwhile: nobody can tell whether that one holds a block that was half spread.
         each(Server.start, holders := rng.sample(v, 3)), each(ready, holders)

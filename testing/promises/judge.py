@@ -255,7 +255,7 @@ def suffices(faulty, level, approvals):
 def earned(h):
     for e, status in h.statuses:
         if status["stage"] == "final" and (line := status.get("timeline")):
-            approved = suffices(h.faulty, line["level"] or 100, line["approvals"] or 0) or line["votes_valid"] >= h.n - h.faulty
+            approved = suffices(h.faulty, min(line["level"] or 100, 100), line["approvals"] or 0) or line["votes_valid"] >= h.n - h.faulty
             if len(set(line["backers"])) < 2 or line["receipts"] < h.n - h.faulty or not approved:
                 yield f"{show(e)} with {line}"
 

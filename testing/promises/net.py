@@ -368,7 +368,7 @@ class Net:
         self.note_saved(result["got"])
         return self.add("cli", t0=t0, at="cli", arguments=arguments, **result, **notes)
 
-    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False, named=False, slow_ms=0):
+    def found(self, liars=None, cuttable=(), clocks_s=0, pace_ms=100, far=False, named=False, slow_ms=0, lies=None):
         """By the ceremony. It has no option for the retention, so that is then set in the genesis, as `devnet` sets it."""
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.folder / "faults.so", HERE / "faults.c", "-ldl"], check=True)
         everyone, api = range(self.n), 17900 if far else 18100
@@ -405,9 +405,10 @@ class Net:
             config.write_text(f"checkers = {self.checkers}\nthreads = 2\n{config.read_text()}\n[peers]\n{peers}")
             routes += relayed
             command = [LATTICE, "validator", "--config", str(config)]
-            if i in self.liars:
+            if i in self.liars or lies:
                 (home / "clock").write_text("0")
-                orders = dict(attack=dict(from_ms=0, behaviours=liars[i]), allies=self.liars, strikes=[], clock=str(home / "clock"))
+                attack = dict(from_ms=0, behaviours=liars[i]) if i in self.liars else None
+                orders = dict(attack=attack, allies=self.liars, lies=lies, strikes=[], clock=str(home / "clock"))
                 (home / "orders.json").write_text(json.dumps(orders))
                 command = [LATTICE + "-rogue", "--orders", str(home / "orders.json"), *command[2:]]
             self.v.append(Server(self, f"v{i}", 18100 + seat, home, command))
@@ -452,7 +453,7 @@ class Net:
 
     def register(self, chain, *options, module=None, interval_ms=200):
         arguments = ("chain", "register", chain, module or self.module(1), "--key", "registrar.key", "--owner", self.keys["owner"])
-        done = self.cli(*arguments, "--producer", self.keys["a"], "--interval-ms", interval_ms, *options, chain=chain, costly=bool(module))
+        done = self.cli(*arguments, "--producer", self.keys["a"], "--interval-ms", interval_ms, *options, chain=chain, costly=str(module).endswith(("costly.wat", "timed.wat")))
         if done["code"] != 0:
             raise RuntimeError(done)
         self.chains.append(chain)

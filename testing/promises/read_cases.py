@@ -2,8 +2,6 @@
 
 import random
 import shutil
-import subprocess
-import sys
 from time import sleep
 
 from acts import bring_back, each, finish, load, restart_loop, submit
@@ -112,31 +110,18 @@ def move(net: Net, server: Server, tells_first: bool = False) -> None:
     if not tells_first:
         server.kill()
     config, api = server.home / "config.toml", server.port
-    place = "--validator", f"{net.host}:{api + 900}", "--api", f"http://{net.host}:{api + 1000}"
+    place = "--validator", f"{net.host}:{api + 2900}", "--api", f"http://{net.host}:{api + 3000}"
     net.must("move", "--config", config, *place)
     server.kill()
     for port in (api, api - 100):
-        config.write_text(config.read_text().replace(f":{port}", f":{port + 1000}"))
-    server.port += 1000
+        config.write_text(config.read_text().replace(f":{port}", f":{port + 3000}"))
+    server.port += 3000
     server.start()
 
 
-def last_mover(net: Net) -> bool:
-    """The last of four stops before it tells the others, as they did."""
-    net.n = 4
-    net.found()
-    for server in net.v[:3]:
-        move(net, server)
-        sleep(5)
-    try:
-        move(net, net.v[3], "--control" in sys.argv)
-    except subprocess.TimeoutExpired:
-        return False
-    return True
-
-
 def movers(net: Net) -> bool:
-    """All seven move, and some twice, while one validator and one gateway miss it or forget it (P118)."""
+    """All seven move, and some twice, while one validator and one gateway miss it or forget it (P118).
+    The last stops first like the others, and then finds nobody where its genesis says (bug 761)."""
     net.found()
     producers = load(net)
     watch_everything(net)
@@ -156,7 +141,9 @@ def movers(net: Net) -> bool:
     bring_back(net.v + net.gateways)
     net.must("change", "status", "--genesis", net.genesis, "--save", "saved.json")
     shutil.copy(net.folder / "saved.json", net.genesis)
-    move(net, net.v[6], tells_first=True)
+    move(net, net.v[6])
+    sleep(3)
+    move(net, net.v[2], tells_first=True)
     sleep(3)
     net.step("all restart, and nobody is where the validators' genesis says")
     net.skip(0)
@@ -195,4 +182,4 @@ def parcels(net: Net) -> bool:
     return verdict(history(net))
 
 
-CASES = proven_stages, archives, movers, last_mover, stalling_leaders, parcels
+CASES = proven_stages, archives, movers, stalling_leaders, parcels

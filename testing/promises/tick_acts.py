@@ -103,5 +103,37 @@ def unrecorded(net: Net) -> bool:
     return all(answer["status"] == 200 for answer in answers)
 
 
-CASES = (unrecorded,)
+def revived(net: Net, wipes_early: bool = False) -> bool:
+    """Siblings are stored. Before the losers have a record, three of four restart and can read no chunk for a while.
+    Then each disk is replaced, once all lack nothing. The bundles must last (P60, P100; bug 810)."""
+    net.n = 4
+    net.found()
+    net.register("rivals")
+    while len(net.saved) == len({number for _, number, _ in net.saved}):  # A quick winner leaves no stored loser.
+        store_losers(net, net.v)
+    for v in net.v[:3]:
+        v.kill()
+        v.disk("sound" if "--control" in sys.argv else "chunk_reads_fail")
+        v.start()
+    if wipes_early:
+        net.v[3].wipe()
+        net.v[3].start()
+    sleep(55 if wipes_early else 10)
+    each(Server.disk, net.v, "sound")
+    for v in net.v[: 2 if wipes_early else 4]:
+        assert all(at_once(Server.whole, net.v))
+        v.wipe()
+        v.start()
+    each(Server.whole, net.v)
+    answers = [net.ask(net.v[0], f"/v1/blocks/{block}/bundle") for _, _, block in list(net.saved)]
+    print("the bundles:", [(answer["got"] or {}).get("code", answer["status"]) for answer in answers])
+    return all(answer["status"] == 200 for answer in answers)
+
+
+def revived_late(net: Net) -> bool:
+    """The same, but the fourth gets a new disk during that outage, and asks the others for their lists."""
+    return revived(net, wipes_early=True)
+
+
+CASES = unrecorded, revived, revived_late
 ACTS = [losers, pruned_losers, seven_losers]
