@@ -3,7 +3,7 @@
 use lattice_policy::Backoff;
 use std::time::Duration;
 
-const THIN_BYTES_PER_MS: usize = 500;
+const THIN_BYTES_PER_MS: usize = 1500;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -99,11 +99,12 @@ impl Config {
         700_u32.div_ceil(interval_ms.max(100)) as usize
     }
 
-    /// How long a bundle's first copies may need for a thin link that a queue shares, in whole seconds.
-    /// Liars can make a link seem thin only for large bundles, and only by slowing every recent block.
-    pub fn upload_ms(&self, bundle_bytes: usize, quickest_saving_ms: u64) -> u64 {
+    /// How long a bundle's first copies may need for the producer's own link, in whole seconds.
+    /// Held blocks leave this far apart, so it is short enough for their chain to catch up.
+    pub fn upload_ms(&self, bundle_bytes: usize, quickest_saving_ms: u64, interval_ms: u64) -> u64 {
         let by_size_ms = (self.backers_at_work * bundle_bytes / THIN_BYTES_PER_MS) as u64;
-        by_size_ms.min(3 * quickest_saving_ms).min(3 * self.longest_pause_ms) / 1000 * 1000
+        by_size_ms.min(quickest_saving_ms).min(self.longest_pause_ms.min(interval_ms / 2)) / 1000
+            * 1000
     }
 
     /// How long a validator may stay silent before another is asked in its place.

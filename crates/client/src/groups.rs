@@ -18,6 +18,7 @@ pub(crate) struct Group {
     /// From the last period. They may lapse at any time, so they come after the others.
     spares: Vec<ValidatorIndex>,
     fetched: Option<Instant>,
+    interval_ms: u32,
     /// From a backer's agreement until the certificate, divided by the block's weight.
     saving: Recent,
     cost: RecentCost,
@@ -101,6 +102,7 @@ impl Client {
         let (members, spares, interval_ms) = self.ask_group(chain).await?;
         self.with_group(chain, |group| {
             (group.members, group.spares, group.fetched) = (members, spares, Some(Instant::now()));
+            group.interval_ms = interval_ms;
             group.warm.more_lanes = self.0.config.warm_lanes(interval_ms) - 1;
         });
         Ok(())
@@ -114,9 +116,10 @@ impl Client {
 
     /// See [`crate::Config::upload_ms`].
     pub(crate) fn upload_ms(&self, header: &Header) -> u64 {
-        let quickest = self.with_group(&header.chain, |group| group.saving.least());
+        let (quickest, interval_ms) =
+            self.with_group(&header.chain, |group| (group.saving.least(), group.interval_ms));
         let quickest_ms = quickest.unwrap_or_default().mul_f64(weight(header)).as_millis() as u64;
-        self.0.config.upload_ms(header.bundle_bytes as usize, quickest_ms)
+        self.0.config.upload_ms(header.bundle_bytes as usize, quickest_ms, interval_ms.into())
     }
 
     pub(crate) fn note_saved(&self, candidate: &Candidate, took: Duration) {

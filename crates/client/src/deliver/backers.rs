@@ -51,14 +51,6 @@ impl Backers {
         self.all.values().filter_map(|backer| backer.accepted_ms).min()
     }
 
-    /// Since when `count` hand-ins have been open, if so many are.
-    pub fn open_since_ms(&self, count: usize) -> Option<u64> {
-        let open = self.all.values().filter(|one| !matches!(one.activity, Activity::Resting(_)));
-        let mut asked_ms: Vec<_> = open.map(|backer| backer.asked_ms).collect();
-        asked_ms.sort_unstable();
-        asked_ms.get(count - 1).copied()
-    }
-
     pub fn at_work(&self) -> Vec<ValidatorIndex> {
         let at_work =
             self.all.iter().filter(|(_, one)| matches!(one.activity, Activity::AtWork(_)));

@@ -5,8 +5,7 @@
 //! asking the whole group cures only the first, and makes the others worse. So a queue that has lost
 //! much time tries it, and goes on with it only while that saves each block within one step.
 //! One slow try shows little, since an outage of any length falls within one turn. Two in a row make
-//! the queue go the usual way for a while. Even one try can fill a thin link for 15 s, so none begins
-//! until the block's first copies have had [time to leave](Config::upload_ms).
+//! the queue go the usual way for a while.
 
 use crate::Config;
 

@@ -417,36 +417,6 @@ fn a_congested_queue_tries_the_whole_group_at_most_twice_and_a_quick_one_never()
     assert_eq!(tries(queue(|_| 900)), 0);
 }
 
-/// How many copies a block has sent so long after its turn began, if it was held until then in a
-/// queue that has lost 20 s.
-fn copies_after_a_hold(bundle_bytes: usize, quickest_saving_ms: u64, after_ms: u64) -> usize {
-    let mut parent = Play::new();
-    parent.view.parent = State::HandingIn;
-    parent.until(10);
-    parent.view.parent = State::Saved;
-    parent.until(20_000);
-    parent.note(Event::Saved(10));
-
-    let mut play = Play::new();
-    (play.view.parent, play.view.saving_ms) = (State::Waiting, 4000);
-    play.view.upload_ms = Config::default().upload_ms(bundle_bytes, quickest_saving_ms);
-    play.until(20_000);
-    (play.view.parent, play.view.backlog) = (State::Saved, parent.machine.backlog());
-    play.until(20_010 + after_ms).iter().map(|(_, to)| to.len()).sum()
-}
-
-/// Bug 851.
-#[test]
-fn a_held_block_asks_its_whole_group_only_once_its_first_copies_can_have_left() {
-    assert_eq!([0, 5990, 6000].map(|ms| copies_after_a_hold(2 << 20, 2000, ms)), [3, 5, 10]);
-}
-
-#[test]
-fn neither_a_small_bundle_nor_a_chain_with_one_quick_block_waits_for_that() {
-    assert_eq!(copies_after_a_hold(100_000, 60_000, 0), 10);
-    assert_eq!(copies_after_a_hold(10 << 20, 300, 0), 10);
-}
-
 #[test]
 fn backers_whose_hand_ins_were_withdrawn_keep_their_turn() {
     let mut play = Play::new();
@@ -455,4 +425,56 @@ fn backers_whose_hand_ins_were_withdrawn_keep_their_turn() {
     (10..13).for_each(|liar| play.note(Event::Saved(liar)));
     (13..15).for_each(|honest| play.note(Event::Withdrawn(honest)));
     assert_eq!(play.until(13_200), [(13_100, vec![13, 14, 10])]);
+}
+
+/// Bug 851.
+#[test]
+fn a_held_block_lets_its_parents_copies_leave_first() {
+    for (parent, at_ms) in [(State::HandingIn, 12_000), (State::Saved, 9000)] {
+        let mut play = Play::new();
+        (play.view.parent, play.view.upload_ms) =
+            (State::Waiting, Config::default().upload_ms(2 << 20, 3000, 6000));
+        play.until(9000);
+        play.view.parent = parent;
+        assert_eq!(play.until(at_ms + 10), [(at_ms, vec![10, 11, 12])]);
+    }
+}
+
+/// When the last of 16 queued blocks is saved. Two liars refuse each one's first try, and the two who
+/// replace them save it just before it is overdue.
+fn among_four_liars(upload_ms: u64) -> u64 {
+    let (mut backlog, mut began_ms) = (Backlog::default(), 20);
+    for _ in 0..16 {
+        let mut play = Play::new();
+        play.view = View { parent: State::HandingIn, saving_ms: 4000, upload_ms, ..play.view };
+        play.until(10);
+        (11..13).for_each(|liar| play.note(refusal(liar, Code::Busy, 0)));
+        play.until(began_ms);
+        (play.view.parent, play.view.backlog) = (State::Saved, backlog);
+        let mut saved_ms = began_ms + 3900;
+        while play.now < saved_ms {
+            if play.until(play.now + 10).iter().any(|(_, to)| to.contains(&15)) {
+                saved_ms = saved_ms.min(play.now + 1400);
+            }
+        }
+        play.note(Event::Saved(13));
+        (backlog, began_ms) = (play.machine.backlog(), play.now);
+    }
+    began_ms
+}
+
+/// Bug 902.
+#[test]
+fn liars_who_refuse_the_first_tries_cost_a_queue_of_large_blocks_no_more_than_one_of_small() {
+    let [small_ms, large_ms] = [100_000, 1 << 20]
+        .map(|bytes| among_four_liars(Config::default().upload_ms(bytes, 1400, 6000)));
+    assert!(small_ms <= 16_010 + 16 * 1400, "{small_ms}");
+    assert!(large_ms <= small_ms, "the waits add up: {large_ms} ms, and not {small_ms}");
+}
+
+/// Bug 903.
+#[test]
+fn held_blocks_leave_at_least_twice_as_fast_as_their_chain_makes_them() {
+    let gap_ms = |interval_ms| Config::default().upload_ms(10 << 20, 60_000, interval_ms);
+    assert_eq!([100, 1000, 2000, 6000, 60_000].map(gap_ms), [0, 0, 1000, 3000, 4000]);
 }
