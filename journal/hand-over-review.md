@@ -39,8 +39,9 @@ Two of these undid an older fix whose tests went on passing, because the new rul
 | Others of the group are asked in place of a suspect backer | They lack the bundle, or lie | There are still two tries of 0.67 s, and a suspicion only changes whom we ask first. |
 | Connections are woken once for each batch | A lost waking | A batch has no `await`, and ends by waking all. |
 | Collectors allow for late and slow checkers | A trickle of liars' approvals | It counts only in the first rounds. The allowance for slow ones only calls more. |
-| The tuning for crowded hosts | A skipped sync or signature check; a liar who turns it on | It changes only batching, threads, the allocator and the size of parcels. It goes by the genesis, and not by moves. |
+| The tuning for crowded hosts | A skipped sync or signature check; a liar who turns it on | It changes only batching, threads, the allocator and the size of parcels. So liars who name our host can cost only time. |
 | Tables and the starter are made at the start | A wrong priority for all workers | It runs on a thread for checks, as the first check did. |
+| A lookup's thread ends only once it is detached (840) | A thread that waits for ever; a later answer | It waits only for its caller to return, and has published its answer before. |
 
 ## What held at a price
 
@@ -55,6 +56,10 @@ Two of these undid an older fix whose tests went on passing, because the new rul
 |---|---|
 | `slow_backers` | Yes. The old one demanded a verdict by the clock, which the protocol forbids. The new one keeps the block, the pauses, the limit, the ending and the replacement, and adds a block that must not be blamed. |
 | `movers`, with `last_mover` deleted | Yes. It has its first order again, which holds all of the deleted case. |
+| `lost_losers`, `long_lost`, `zeros` and `chunk_zeros` | Yes. Only the set-up goes on, until a loser is stored. |
+| The audit watches a validator beyond 30 s | Yes. It sees more, and the judge's limit is the same. |
+| `retires` | Yes, but for unanswered calls in the last second before a due exit. |
+| `costly` is played alone in CI | The case is unchanged, but no longer shares its cores. It failed among nine networks on six cores, and holds on four of its own. |
 | The judge's rule `earned` | Yes up to 17 validators. Above that it demands R6, where the old one demanded more than the protocol promises. |
 | `ci_plays_every_behaviour_on_real_processes` | Stricter. It replaces an expected failure that only counted the drills. |
 | `a_starved_checker_takes_the_whole_bundle_and_waits_no_longer_for_it` | Yes. It changed with its rule, and pins the time to within 100 ms. |
