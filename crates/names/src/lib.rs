@@ -11,7 +11,7 @@ pub use race::race;
 use std::{
     io,
     net::{IpAddr, SocketAddr, ToSocketAddrs},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -77,6 +77,9 @@ impl Address {
             return Ok(());
         }
         let (name, look_up, found) = (self.name.clone(), self.look_up.clone(), self.found.clone());
+        // glibc reads a thread's stack once more after detaching it, so the thread must not end before
+        // this function does. See `journal/bug-840-a-lookup-ends-too-soon.md`.
+        let (_until_detached, detached) = mpsc::channel::<()>();
         let lookup = move || {
             let result = look_up(&name);
             found.send_modify(|found| {
@@ -86,6 +89,7 @@ impl Address {
                     Err(error) => found.failure = error.to_string(),
                 }
             });
+            _ = detached.recv();
         };
         let begun = thread::Builder::new().name("lookup".into()).spawn(lookup).map(drop);
         begun.inspect_err(|_| self.found.send_modify(|found| found.is_looking = false))
