@@ -1,7 +1,10 @@
-# Bug 560: a thousand validators that are short of CPU break the 60 s under attack
+# Bug 560: a thousand validators that are short of CPU fall behind under attack
 
-**Open.** In `full-thousand-malicious` on 150 machines of 4 cores, the longest wait was 68 s in both runs of c1d756ad, where 21 and 31 of 2,877 blocks took over 60 s. Five earlier runs gave 66 to 85 s. Every block became final, and nothing was wrong but the time.
+**Open.** In `full-thousand-malicious` on 150 machines of 4 cores, the longest wait was 68 s on c1d756ad. Every block became final, and nothing was wrong but the time.
 Each validator has 0.6 cores there, where the fitted genesis states two workers.
 
-Two things made the shortage worse. Relay blocks needed longer than the deadline, which grew only after 13 time-outs. And a small block whose backers do not serve it costs each checker hundreds of messages.
-[The runs](full-load-fourth-round.md) have both, and what was changed. No test on one machine shows the bug.
+Packets took most of the CPU, and disputes called more checkers than they needed. After [the changes](full-load-fifth-round.md), the longest wait was 46 and 54 s in two runs.
+
+**Those runs had only 55 s of the scenario's 120.** The machines still finish about 40 blocks a second where 50 are due. So the wait grows while the load lasts, and we expect the whole scenario to break the 60 s.
+
+No test shows the bug. The simulator charges nothing for packets. [A hundred validators](../experiments/shared-packets/hundred.toml) with `--cores 0.6` do wait 63 s there, but that takes four CPU-minutes and is a plain want of cores for checks.

@@ -1,6 +1,6 @@
 # Bug 840: A validator crashed at its start, in the C library
 
-**Fixed.** One validator of 1,000 died of SIGSEGV in its first second. That was one of about 14,000 starts on many machines that day. Nothing was lost, but its host's drill ended.
+**Fixed.** One validator of 1,000 died of SIGSEGV in its first second. That was one of about 12,000 starts on many machines that day. Nothing was lost, but its host's drill ended.
 
 **The cause.** The kernel's log put the fault in `pthread_detach` of glibc 2.36, on a thread of the runtime. That function marks a thread as detached, and reads its descriptor in the next instructions.
 If the thread ends in between, it frees its own stack, which holds the descriptor. Stacks are really unmapped only when many threads end together.
