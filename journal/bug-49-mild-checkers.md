@@ -8,11 +8,18 @@
 With `--default-pace` a seed's storm is played at the default block time. CI plays 48 seeds so, which takes about three minutes of one core. They found nothing.
 Nor did 2,000 new seeds on ffa1c23, from 100,000, or 1,000 on f7e8981, from 200,000.
 
-**What is left.** The seeds' liars turn honest when a quorum needs them. CI plays one scenario. The drill's audit asks again after "unknown". A drill [can date an acceptance late](changed-tests.md#the-time-of-acceptance-in-a-drill).
-Most attacks have been played only in the simulator, and the search limits its hostile chains.
+**Attacks on real processes.** Eight of the liars' 26 behaviours were in no scenario and no case: `forge-certificates`, `forge-entries`, `forge-pieces`, `withhold-commitments`, `replay-nonces`, `lone-dispute`, `serial-dispute` and `linger`.
+Many others were only in scenarios that CI does not play. The three drills of `scenarios/attacks` have all 26, and the long tier plays them.
 
-**The test.** `ci_plays_several_scenarios_on_real_processes` in `sim/experiments` shows the second of these, and is expected to fail.
+The search's five strategies had run only in the simulator. Their rules now live in `testing/adversary`, where `lattice-rogue` applies them too, and the cases of `attack_cases.py` read the same files.
+The two with hostile producers are only approximated: their blocks wait for parents that never come, and twelve chains stand for forty. [One page](promises-at-the-hand-over.md) has all the runs.
 
-**What it cost.** CI takes a few minutes longer.
+**What is left.** Those networks have at most 19 validators, where there are no parcels, and a lap of hostile leaders is short. The drills do not show that each forgery reached the check that it aims at.
+CI plays none of the promise check's acts. The seeds' liars turn honest when a quorum needs them, and the search limits its hostile chains.
+The drill's audit asks again after "unknown", and a drill [can date an acceptance late](changed-tests.md#the-time-of-acceptance-in-a-drill).
+
+**The tests** are in `sim/experiments`. `ci_plays_every_behaviour_on_real_processes` passes, and `ci_plays_the_long_plans_of_faults` is expected to fail.
+
+**What it cost.** The drills take four minutes, and the five cases three to eight each.
 
 **Who found it.** The review of commit 5a09828.

@@ -172,7 +172,8 @@ def audit(net, holders, for_s=30):
     for v in holders:
         v.kill()
         v.start()
-        v.whole(30)
+        if not v.whole(30):
+            net.thread(v.whole)  # Some acts have no reader who would see it recover.
     deadline, names = net.now() + for_s, " ".join(v.name for v in holders)
 
     def fetch(block):

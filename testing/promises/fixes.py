@@ -736,15 +736,22 @@ def unreadable(net):
     drain(net, producers), ask_for_proofs(net), audit(net, v[2:])
 
 
+def store_rivals(net):
+    """Four pairs, and more if no loser was stored before its rival won."""
+    net.register("rivals")
+    pairs = 0
+    while (pairs := pairs + 1) <= 4 or not net.has_stored_rivals():
+        assert pairs < 40, "no loser is stored"
+        at_once(lambda backers: submit(net, "rivals", rules.recipe(net.rng, 30000), "--backers", backers), ["0,1", "2,3"])
+
+
 def write_offs(net, how="reads_fail", only_losers=False, for_s=80):
     """As `unreadable`, but on quiet chains, so that the validators give up. Once the reads work, each disk is replaced as operating.md says (bugs 130 and 153)."""
     net.n = 4
     net.found()
     producers, v = [Producer(net, "quick", 0.4)], net.v
     if only_losers:
-        net.register("rivals")
-        for _ in range(4):
-            at_once(lambda backers: submit(net, "rivals", rules.recipe(net.rng, 30000), "--backers", backers), ["0,1", "2,3"])
+        store_rivals(net)
     sleep(15), drain(net, producers)
     is_loser = lambda chain, block: chain == "rivals" and net.ask(v[0], f"/v1/blocks/{block}")["got"]["stage"] != "final"
     blocks = [block for chain, _, block in list(net.saved) if not only_losers or is_loser(chain, block)]
@@ -866,9 +873,7 @@ def zeros(net, how="reads_fail", only_losers=True):
     net.n = 4
     net.found()
     producers, v = [Producer(net, "quick", 0.4)], net.v
-    net.register("rivals")
-    for _ in range(4):
-        at_once(lambda backers: submit(net, "rivals", rules.recipe(net.rng, 30000), "--backers", backers), ["0,1", "2,3"])
+    store_rivals(net)
     sleep(15), drain(net, producers)
     is_loser = lambda chain, block: chain == "rivals" and net.ask(v[0], f"/v1/blocks/{block}")["got"]["stage"] != "final"
     blocks = [block for chain, _, block in list(net.saved) if not only_losers or is_loser(chain, block)]

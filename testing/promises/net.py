@@ -332,6 +332,10 @@ class Net:
             self.saved_at[status["id"]] = self.now()
             self.saved.append((status["chain"], status["number"], status["id"]))
 
+    def has_stored_rivals(self) -> bool:
+        places = [block[:2] for block in self.saved]
+        return len(set(places)) < len(places)
+
     def until_stored(self, gateway: Server, block: str, wait_ms: int = 20000) -> bool:
         """Waits at the gateway that took the block. It need not be included."""
         return is_stored(self.ask(gateway, f"/v1/blocks/{block}?until=backed&hint=true&wait_ms={wait_ms}")["got"] or {})

@@ -109,7 +109,8 @@ def revived(net: Net, wipes_early: bool = False) -> bool:
     net.n = 4
     net.found()
     net.register("rivals")
-    while len(net.saved) == len({number for _, number, _ in net.saved}):  # A quick winner leaves no stored loser.
+    while not net.has_stored_rivals():  # A quick winner leaves no stored loser.
+        assert net.now() < 120, "no loser is stored"
         store_losers(net, net.v)
     for v in net.v[:3]:
         v.kill()

@@ -39,10 +39,29 @@ fn the_switches_of_the_mechanisms_still_find_their_lines() {
     }
 }
 
-/// One of the ways in which the checks are milder than a real network.
+/// The simulator is milder than a real network (bug 49).
 #[test]
-#[should_panic(expected = "CI plays one scenario")] // Open bug 49.
-fn ci_plays_several_scenarios_on_real_processes() {
+fn ci_plays_every_behaviour_on_real_processes() {
     let steps = include_str!("../../../../.ci/run");
-    assert!(steps.matches("lattice drill ").count() > 1, "CI plays one scenario");
+    assert!(steps.contains("scenarios/attacks/*.toml"), "CI does not play the attacks");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/attacks");
+    let files = std::fs::read_dir(folder).unwrap();
+    let played: String =
+        files.map(|it| std::fs::read_to_string(it.unwrap().path()).unwrap()).collect();
+    // The error lists them all, which `Behaviour::ALL` does not.
+    let error =
+        toml::Value::from("?").try_into::<lattice_adversary::Behaviour>().unwrap_err().to_string();
+    let behaviours: Vec<_> = error.split('`').skip(3).step_by(2).collect();
+    assert!(behaviours.len() >= 26, "{error}");
+    for behaviour in behaviours {
+        assert!(played.contains(&format!("{behaviour:?}")), "no attack has {behaviour}");
+    }
+}
+
+/// They take hours, but a plan of that kind found bug 810.
+#[test]
+#[should_panic(expected = "CI plays no act")] // Open bug 49.
+fn ci_plays_the_long_plans_of_faults() {
+    let steps = include_str!("../../../../.ci/run");
+    assert!(steps.contains("testing/promises/check.py"), "CI plays no act");
 }
