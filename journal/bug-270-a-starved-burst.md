@@ -13,3 +13,5 @@ and some chains get under half the mean service. Three other seeds gave 57, 58 a
 `accepted_blocks_end_within_a_minute_if_the_event_loop_is_free` is the test as it was, and must pass.
 
 **Since [the one credit](one-credit.md)** the longest wait is 54 to 57 s, by the commit. The test still fails, because two chains' first blocks end after the last block is due, so they count as not served. On one commit none did, and it passed.
+
+**On 1cc2ade6** the longest wait is 59.3 s, and three chains count as not served. So the 60 s have no margin.

@@ -34,6 +34,7 @@ A second attempt also failed. At least twelve of the sixteen check each block, w
 More blocks end, but mostly short ones, so it was left out. In the third row no credit was cut at four times. So the backers' queues alone hold the long chains there, and the pace cannot see those.
 
 **The 60 s have no margin at eight times.** The longest wait was 53.4 s on two commits, and 60.3 s on one between them, where the test failed. No change was aimed at that, so it can fail again.
+On 1cc2ade6 it was 51.0 s, with 15 to 20% against 23 to 45%. At four times it was 31.6 s, with 35 to 40% against 60 to 90%.
 
 **The tests** are the two `on_slower_machines` in `sim/overload`. Both hold the 60 s from acceptance, and the 15 s. As first written, both also asked for half of the mean share, and passed or failed by a block.
 So one now asks for a third, and the other, which is expected to fail, for two thirds.

@@ -1,6 +1,6 @@
 # Bug 38: `thin-links` breaks the 60 s
 
-**Fixed in part.** The simulator keeps all of the scenario's limits. On real processes, with 12 slow cores where it asks for 32, the drill [failed three runs of three](#on-real-processes), and broke the 60 s in two. On 32 it kept the 60 s, and [missed its p99](#on-all-32-cores) by 2 s.
+**Fixed in part.** The drill now keeps its 35 s from acceptance, but [its last run](#the-producers-own-link) missed the other two limits, and kept the 60 s by only 0.3 s. The simulator has kept all the limits.
 
 **How it showed.** With links of 20 Mbit/s and a quarter of the validators down for 24 s, the longest wait on real processes was 71.8 s at 5a09828. Nobody attacks.
 The simulator gave 97 s, after the fixes of bugs 39 and 40.
@@ -134,3 +134,26 @@ These are whole runs on 32 quiet EPYC cores, one of each. **Both failed,** on th
 | simulated, on 1496c9eb | 25.2 | 30.0 | 23.8 | |
 
 The slowest blocks took about 40 s to be saved. Fetches gave up on late holders about 11,000 times in 18,000 checks, so needless copies probably fill the links. No fix was tried.
+
+## The producer's own link
+
+These are all the runs, each whole, on Xeon threads of a machine that did other work. The first had 20 to itself. The others had 18, of which they used up to 17, and builds could use their idle time. The machine was busiest during the last.
+
+| code | p99 | longest | from acceptance | uploads for a large block | verdict |
+|---|---|---|---|---|---|
+| the limits | 50 | 59 | 35 | | |
+| 754a8bc6 | 47.2 | 59.6 | 38.2 | 5.9 | failed |
+| with [bug 850](bug-850-a-lost-refusal.md) fixed, and the first fix of [851](bug-851-a-queue-leaves-at-once.md) | 53.0 | 60.4 | 32.1 | 6.0 | failed, and broke the 60 s |
+| and [bug 852](bug-852-uploads-outlive-their-use.md) | 49.4 | 60.02 | 33.1 | 5.6 | failed, and broke the 60 s |
+| and the second fix of 851, on defeea8c | 43.7 | 46.2 | 33.2 | 4.8 | passed |
+| **1cc2ade6, without the first fix of 851, which liars could use** | 54.7 | 59.7 | 33.5 | 5.2 | failed |
+
+One run of each cannot show whether the last is worse for want of that fix, or for the busier machine.
+
+**Where the time goes.** The longest waits belong to chains with several blocks of over 2 MB in a row. Backers refuse them for 15 s at a time. Each then takes about 10 s to be saved, where its chain makes one in 6 s.
+
+- An upload is one connection, and shares a backer's link with that backer's fetches, which have dozens. Some took over 20 s.
+- A backer that was added waits its turn before it sends the chunks that the first three owe. From the second complete copy to inclusion took 3 s in the median, and up to 12.
+- Checkers fetched about a quarter more bytes than their checks needed, in the third run. They replace holders that are only queued.
+
+**Two wrong guesses.** We blamed those needless chunks alone, but the worst waits ended in an idle network. And we thought that the mesh no longer pinged on these links. It goes by the link that the genesis states, and the drill states 82 Mbit/s so that the load is admitted.

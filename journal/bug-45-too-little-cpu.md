@@ -1,6 +1,6 @@
 # Bug 45: with too little CPU, accepted blocks wait for minutes
 
-**Fixed in part.** Accepted blocks now end within 60 s, in a small simulated network and in [the drill `six-hundred-overloaded`](#the-second-attempt), but not within the scenario's 30. That drill also misses its fair service, and `second-crash` [has not met its limit](#second-crash).
+**Fixed in part.** Accepted blocks no longer wait for minutes. But `six-hundred-overloaded` misses its 30 s, and [broke the 60 s in its last run](#under-the-one-credit). The miss of `second-crash` is now [bug 853](bug-853-an-outages-backlog.md).
 
 **How it showed.** At 5a09828 `second-crash` recovered in 12.5 s against its 10, and `six-hundred-overloaded` took 37.3 s from acceptance against 30. Beside other work, accepted blocks waited 167 s.
 
@@ -94,6 +94,23 @@ It found four causes. The runs do not show what each of the last three gives alo
 
 **What is left.** A block needs about eight relay blocks, which take 2 to 4 s each here, and the first burst is accepted before anything shows. So the 30 s are missed.
 The three chains with the largest blocks take longest to check and so rest longest, which leaves them under half the mean service.
+
+### Under the one credit
+
+These are both runs, whole, on 12 Xeon threads of their own. The machine's other 20 were busy, in the second run with simulations. **Both failed.** No answer was wrong, and every chain got half the mean service.
+
+| code | from acceptance, p99 and longest (s) | final of 1,200 | service, least and mean | start-up (s) |
+|---|---|---|---|---|
+| 754a8bc6, under a profiler | 35.9, 40.6 | 458 | 3, 4.3 | 44 |
+| 1cc2ade6 | 62.5, 81.0 | 318 | 2, 3.5 | 52 |
+
+Seven blocks of the second run broke the 60 s. Its counters show a third fewer checks and no new waste, so we guess that its threads were slower. The commits were not played in turn, so a regression is not ruled out.
+
+**The profile** of the first run has 42% in BLS signatures, 15% in the kernel and 6% in the chains' rules. Relay blocks were 2.5 s apart in the median, and a block needs about seven.
+
+**The chains come back in waves.** All sixty were accepted within a few seconds, about every 30 s, and each wave took 25 to 40 s. Rests should spread them out.
+But the delay on which rests go falls from 18 s by 1.25 s with each relay block, so by the rule they are over after six. A new block shows on the relay chain only after about four.
+A delay that falls more slowly while the event loop is starved should cure that. It was not tried: it would lengthen the refusals after every passing shortage, and the first wave alone takes 29.4 s.
 
 ## `second-crash`
 

@@ -78,3 +78,25 @@ fn accepted_blocks_end_within_a_minute_with_too_little_cpu() {
 fn accepted_blocks_end_within_a_minute_if_the_event_loop_is_free() {
     lattice_sim::with_a_free_event_loop(accepted_blocks_end_within_a_minute_with_too_little_cpu);
 }
+
+/// `second-crash` in small, as its drill turns out: 29 s without a quorum.
+const BACKLOG: &str = "name = 'backlog'\nseed = 13\nduration_s = 50\nvalidators = 31
+    [[chains]]\ncount = 30\ninterval_ms = 6000\nphase = 'aligned'
+    bundle_bytes = [2000, 100000]\ncost_ms = [5, 20]
+    [[faults]]\nat_s = 9\naction = 'kill'\ncount = 12\nfor_s = 29
+    [expect]\nrecover_within_s = 10\n";
+
+#[test]
+#[ignore = "long"]
+fn an_outages_backlog_is_cleared_in_time_with_a_core_for_each_validator() {
+    const HOST: Hosts = Hosts { count: 1, cores: 31.0, message_us: 35, slow: 0, slowdown: 1.0 };
+    keeps_its_limits(Script::parse(BACKLOG).unwrap(), |_| {}, |setup| setup.hosts = Some(HOST));
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "recover_within_s")] // Open bug 853.
+fn an_outages_backlog_is_cleared_in_time_on_a_crowded_host() {
+    const HOST: Hosts = Hosts { count: 1, cores: 5.0, message_us: 35, slow: 0, slowdown: 1.0 };
+    keeps_its_limits(Script::parse(BACKLOG).unwrap(), |_| {}, |setup| setup.hosts = Some(HOST));
+}
