@@ -60,6 +60,8 @@ Two of these undid an older fix whose tests went on passing, because the new rul
 | The audit watches a validator beyond 30 s | Yes. It sees more, and the judge's limit is the same. |
 | `retires` | Yes, but for unanswered calls in the last second before a due exit. |
 | `costly` is played alone in CI | The case is unchanged, but no longer shares its cores. It failed among nine networks on six cores, and holds on four of its own. |
+| The judge's rule `valid`, for chains with messages | Yes. Both modules that count their blocks are still judged so. The old formula could fit no other. |
+| The judge's rule `closed` | Yes. It crashed on a block that was not final, and still covers every final one. |
 | The judge's rule `earned` | Yes up to 17 validators. Above that it demands R6, where the old one demanded more than the protocol promises. |
 | `ci_plays_every_behaviour_on_real_processes` | Stricter. It replaces an expected failure that only counted the drills. |
 | `a_starved_checker_takes_the_whole_bundle_and_waits_no_longer_for_it` | Yes. It changed with its rule, and pins the time to within 100 ms. |
