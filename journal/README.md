@@ -25,9 +25,12 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [current-reads](current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
 | [declared-time-in-the-header](declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
 | [fetching-together](fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
+| [first-run](first-run.md) | A fresh virtual machine pays 3 to 5 CPU-seconds for each GB that it first touches, and 600 validators touched 10 GB in their first blocks. What only the first check needs is now made at the start. |  |
+| [full-load-fifth-round](full-load-fifth-round.md) | A validator that is behind asks each holder for several blocks at once |  |
 | [full-load-fourth-round](full-load-fourth-round.md) | What bounds the wait on many machines, after credits, compiled runs and summed approvals |  |
 | [full-target](full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
 | [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
+| [hand-over-new-user](hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
 | [history-and-archives](history-and-archives.md) | History, archives and receipts |  |
 | [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
@@ -45,17 +48,23 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [parcels](parcels.md) | Small blocks are fetched as parcels from depots, and large ones still from their holders |  |
 | [peers-rebuild](peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
 | [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
+| [promises-at-the-hand-over](promises-at-the-hand-over.md) | The promises, checked from outside at the hand-over |  |
+| [promises-before-the-first-release](promises-before-the-first-release.md) | The promises, checked from outside before the first release |  |
 | [promises-under-ticks-and-epochs](promises-under-ticks-and-epochs.md) | The promises, checked from outside under ticks, lapses and epochs |  |
 | [promises-with-messages-and-archives](promises-with-messages-and-archives.md) | The promises with messages, archives and proven stages |  |
 | [proven-stages](proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
 | [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
 | [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses | **Landed** as [one credit](one-credit.md), with another rule for backers. |
+| [rooflines](rooflines.md) | The floor of each headline scenario, and what lies between it and us |  |
 | [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
 | [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
 | [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
+| [the-findings-replayed](the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
 | [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
+| **Tests and reviews** | | |
+| [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 
 ## The first round, up to commit f62fe12
 
@@ -411,7 +420,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | **fixed in part** |
 | [541](bug-541-a-stall-ends-the-wait.md) | A stall ended the wait of an order. | fixed |
 | [542](bug-542-a-stall-that-is-run-through.md) | Validators that ran through a stall voted for its whole length before the votes from before it had lapsed. | fixed |
-| [560](bug-560-a-thousand-short-of-cpu.md) | A thousand validators that are short of CPU break the 60 s under attack. | **open** |
+| [560](bug-560-a-thousand-short-of-cpu.md) | A thousand validators that are short of CPU fall behind under attack. | **open** |
 | [600](bug-600-the-same-silent-peer.md) | A validator that was catching up waited ever longer for the same silent peer. | fixed |
 | [601](bug-601-an-overwritten-vote.md) | A mended forger's next vote replaced the one that a bare quorum needed. | fixed |
 | [620](bug-620-a-tiny-hand-in-waits.md) | On slow machines, a tiny block waited behind costly hand-ins. | fixed |
@@ -424,7 +433,24 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [742](bug-742-retirement-deleted-too-much.md) | A retiring validator deleted whatever else was in its folder. | fixed |
 | [743](bug-743-no-stage-in-the-first-release.md) | After a carry-over, no old block had a status. | fixed |
 | [744](bug-744-a-liar-hides-moves.md) | One liar could hide every move from a client. | fixed |
-| [745](bug-745-liars-on-starved-hosts.md) | On hosts that are short of CPU, liars can use the longer waits. | **open** |
-| [746](bug-746-a-cut-list-denies.md) | A list that was cut at 4,096 chunks still denies what it leaves out. | **open** |
+| [745](bug-745-liars-on-starved-hosts.md) | On hosts that are short of CPU, stalling leaders cost more. | **open** |
+| [746](bug-746-a-cut-list-denies.md) | One chain's flood could push another chain's stored block off the lists that a new disk goes by. | fixed |
 | [760](bug-760-change-status-after-moves.md) | `lattice change status` did not follow moves. | fixed |
-| [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | **open** |
+| [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | fixed |
+| [762](bug-762-slow-backers.md) | The case `slow_backers` demanded what the protocol forbids. | fixed |
+| [790](bug-790-a-day-of-26-hours.md) | The doctor passed a disk that was too small. | fixed |
+| [810](bug-810-chunks-that-came-back.md) | Chunks that a start could not read never got a held record, so replacing disks lost their blocks. | fixed |
+| [840](bug-840-a-lookup-ends-too-soon.md) | A validator crashed at its start, in the C library. | fixed |
+| [850](bug-850-a-lost-refusal.md) | A refusal was lost if its socket could not take it at once. | fixed |
+| [851](bug-851-a-queue-leaves-at-once.md) | After a spell of refusals, a queue of large blocks filled its producer's own link with copies. | **fixed in part** |
+| [852](bug-852-uploads-outlive-their-use.md) | Uploads to added backers went on after their block was saved, and delayed the next. | fixed |
+| [853](bug-853-an-outages-backlog.md) | The drill `second-crash` misses its limit of 10 s on recovery. | **open** |
+| [860](bug-860-tiny-hand-ins-starve-others.md) | Tiny hand-ins starved every other one. | fixed |
+| [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
+| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | fixed |
+| [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
+| [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
+| [900](bug-900-a-restored-chunk-left-unlisted.md) | A new disk could restore a listed chunk and leave it out of its own list. | fixed |
+| [901](bug-901-spared-chains-were-not-fetched.md) | In a large network, a spared chain's block was not fetched until the costly chains' queue had reached it. | fixed |
+| [902](bug-902-waits-for-large-blocks.md) | The first cure for thin links let four liars delay each large block of a queue again. | fixed |
+| [903](bug-903-a-hold-without-an-end.md) | The second cure for thin links would have slowed a quick chain of large blocks for good. | fixed |
