@@ -1,6 +1,9 @@
-# Bug 440: The drills `six-hundred` and `mixed` miss their limits
+# Bug 440: The drill `six-hundred` sometimes misses its limit
 
-**Open.** Every block became final, and well within 60 s. But 600 validators filled a machine of 32 cores, so their relay blocks came at half their pace. In `mixed` each class was 0.3 to 0.6 s over its limit.
+**Open.** 600 validators fill a machine of 32 cores, so there is no margin. In [three whole runs](hand-over-timings.md) the p99 was 6.8, 6.8 and 8.2 s, against a limit of 8. Every block was final within 10 s.
+The bug stays open until three runs of three pass. No test shows it, since speed is measured only by drills.
 
-After [the fifth round on CPU](cpu-fifth-round.md) `mixed` has passed one short run, with nothing to spare. `six-hundred` came to 8.6 s in one, before that round's last changes. The bug stays open until whole runs pass three times of three.
-No test shows it, since speed is measured only by drills.
+Two parts of it are fixed:
+
+- `mixed` was 0.3 to 0.6 s over in each class. After [the fifth round on CPU](cpu-fifth-round.md) it passed three whole runs of three, with as little as 0.03 s to spare.
+- [The first run on a fresh machine](first-run.md) had a p99 of 19 s or more. The one such run since the fix gave 6.8 s.

@@ -38,6 +38,9 @@ All 600 do their first check within the first seconds, which also hold a burst o
 
 A validator makes the tables and starts its starter when it starts itself. **That saves one load of the program, and only moves the rest** to a time when no block waits for it.
 
+On the next fresh machine, the first whole run had **a p99 of 6.84 s,** and [the two after it](hand-over-timings.md) 6.83 and 8.22. Its start took 20 s, where theirs took 16 and 17.
+That is one machine, and its host withheld only 3 CPU-seconds, where those of the bad first runs that we recorded had withheld 48 or more. So a quieter host may explain some of the gain.
+
 The roofline is the memory that the load itself needs. That is about 12 MB for each validator, or 7 GB, which is one core for half a minute on a fresh machine.
 
 | not done | why |
