@@ -53,3 +53,27 @@ fn a_large_copy_does_not_wait_for_the_small_copies_beside_it() {
         assert!(store.len() > 80 && store.bytes() < LARGE_BYTES as u64, "{} bytes", store.bytes());
     });
 }
+
+/// `one_ms` is the deadline of one record among them.
+fn expect_steady_records_to_be_freed_steadily(one_ms: u64) {
+    simulate(async |context| {
+        let store = open(&context, &SimDisk::new(0), 1 << 20).await.unwrap();
+        for now_ms in (0..5 * LIFE_MS).step_by(10) {
+            let until_ms = if now_ms == LIFE_MS { one_ms } else { now_ms + LIFE_MS };
+            store.put(key(now_ms), value(now_ms, 1000), until_ms).await.unwrap();
+            store.prune(now_ms).await.unwrap();
+            assert!(store.bytes() < 130_000, "{} bytes are not freed", store.bytes());
+        }
+    });
+}
+
+#[test]
+fn steady_records_are_freed_steadily() {
+    expect_steady_records_to_be_freed_steadily(2 * LIFE_MS);
+}
+
+#[test]
+#[should_panic(expected = "are not freed")] // Open bug 862.
+fn so_they_are_behind_one_that_is_kept_for_good() {
+    expect_steady_records_to_be_freed_steadily(u64::MAX);
+}
