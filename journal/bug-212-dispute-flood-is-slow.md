@@ -4,7 +4,7 @@ summary: "The drill `dispute-flood` misses its p99 of 30 s."
 
 # Bug 212: `dispute-flood` misses its p99
 
-**Open.** No answer was wrong, and the 60 s were kept.
+**Open.** No answer was wrong. The 60 s were kept on 32 quiet cores, and broken on 22 of a busy machine.
 
 **How it shows.** The drill was played once on 7f53995, with 600 validators on 32 quiet cores. All 177 disputes ended, and the last invalid block after 16 s. But the p99 of the wait was 44.2 s against 30, and the longest was 55.0 s.
 
@@ -19,6 +19,9 @@ The bug stays open until the whole drill has passed three times.
 | votes for valid blocks are signed once in three block times | 12.2, 19.1, 19.6 | 12,109 | 2.0 |
 
 The second row also has [the changes to workers](one-run.md#smaller-changes), which should not touch runs this short.
+
+**Whole, on 22 threads of a busy Xeon,** [it failed twice](hand-over-scenarios.md). The longest wait was 102 s on 1cc2ade6 and 116 s on 754a8bc6, and from acceptance 88 and 76 s.
+Relay blocks were up to 13 and 10 s apart. Every dispute ended.
 
 **The test.** Only `lattice drill scenarios/dispute-flood.toml` shows it. That needs 32 cores, and CI does not play it.
 

@@ -57,7 +57,7 @@ First, [bug 503](bug-503-waits-across-two-changes.md).
 
 **Not tested**
 
-1. **`scenarios/turnover.toml` has never passed.** It needs 32 cores. On 7 shared ones it got 2.7, was swamped before its first change, and failed. Two simulations of it did not end within ten minutes.
+1. `scenarios/turnover.toml` more than [once, when it passed](hand-over-scenarios.md) on 18 cores. On 7 shared ones it got 2.7, was swamped before its first change, and failed. Two simulations of it did not end within ten minutes.
 2. A flood at the closing among 600, or with costly blocks.
 3. A lapsed block in a gateway's queue at the closing, on real processes, and a gateway that sleeps through more than two changes.
 4. Inherited evidence against a disabled validator, once its epoch has retired.
@@ -67,7 +67,6 @@ First, [bug 503](bug-503-waits-across-two-changes.md).
 1. A gateway that has lost its disk does not ask earlier epochs for their held headers.
 2. Clients refuse a rival link, and report it to nobody.
 3. Drills change validators only on one host, without gateways or strangers, with a dealt beacon key, and do not try again after a lapse. They lack `pardon`, `absent`, and faults timed on the adoption or the closing.
-   With several epochs, their sum of all cores is sometimes too high.
 
 **Costs to remove**
 
