@@ -31,6 +31,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [full-target](full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
 | [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
 | [hand-over-new-user](hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
+| [hand-over-timings](hand-over-timings.md) | The final code in turns with earlier commits. `six-hundred` is a fifth faster than on d7b9d78, `wide-area` is no faster, and `steady` is slower than on the baseline. |  |
 | [history-and-archives](history-and-archives.md) | History, archives and receipts |  |
 | [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
@@ -58,6 +59,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [rooflines](rooflines.md) | The floor of each headline scenario, and what lies between it and us |  |
 | [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
 | [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
+| [slow-backers](slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
 | [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
 | [the-findings-replayed](the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
@@ -65,6 +67,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
 | **Tests and reviews** | | |
 | [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
+| [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
 
 ## The first round, up to commit f62fe12
 
@@ -408,7 +411,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [380](bug-380-late-lapses.md) | A block that overruns can be pending for over a minute. | **fixed in part** |
 | [381](bug-381-time-to-start.md) | A block gets more time to start than the registrar counts. | fixed |
 | [400](bug-400-an-old-queue-called-damaged.md) | A gateway called the first release's queue damaged. | fixed |
-| [440](bug-440-six-hundred-misses-its-limit.md) | The drills `six-hundred` and `mixed` miss their limits. | **open** |
+| [440](bug-440-six-hundred-misses-its-limit.md) | The drill `six-hundred` sometimes misses its limit. | **open** |
 | [460](bug-460-no-help-after-a-replay.md) | A new disk that replayed the relay chain asked nobody for help, and rebuilt every block by itself. | fixed |
 | [500](bug-500-inherited-tip-without-a-quorum.md) | Without a quorum, a validator held back an inherited tip's proof. | fixed |
 | [501](bug-501-too-late-to-join.md) | An absent validator could not join once the old ones were off. | fixed |
@@ -447,6 +450,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [853](bug-853-an-outages-backlog.md) | The drill `second-crash` misses its limit of 10 s on recovery. | **open** |
 | [860](bug-860-tiny-hand-ins-starve-others.md) | Tiny hand-ins starved every other one. | fixed |
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
+| [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | **open** |
+| [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **open** |
 | [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | fixed |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
 | [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
