@@ -10,4 +10,4 @@ the slow spell left a queue of 50 s. After it, backers took one block in each in
 
 **Not known** is whether the workers had more to give. The drill slows a check by a multiple of its CPU time, which grows on a busy machine. We did not play the first release on the same cores, so this may be a regression.
 
-**The test.** Only `lattice drill scenarios/cascade-heavy.toml` shows it. CI does not play that.
+**The test.** Only `lattice drill scenarios/cascade-heavy.toml` shows it. CI does not play that. Two smaller copies for the simulator did not end in the minutes that were left.

@@ -77,6 +77,6 @@ It passed, sampled as in [churn.md](churn.md#the-hour). All 14,880 honest blocks
 | the wait in s | 0.6 | 0.7 | 0.8 | 0.9 | 0.9 | 1.0 |
 | its p99 | 2.5 | 3.5 | 3.8 | 5.2 | 8.0 | 7.3 |
 
-- **The wait rose.** From minute 31, drills of 600 validators ran on the other threads and on the same disk for most of the time. That is the likely cause, but the run cannot tell it from ageing.
+- **The wait rose.** From minute 31, drills of 600 validators ran on the other threads and on the same disk for most of the time. That is the likely cause, since the longest wait of the last minute was 3.0 s, as in the first. But the run does not rule out ageing.
 - **The disk** grew by 6.5 MB through [bug 862](bug-862-evidence-holds-up-pruning.md). Chunks took 24 to 28 MB from minute 10 on, and were highest at the end.
 - **Memory** gained about 4 MB in ten minutes, in the processes that never restarted. In earlier hours such a creep was the allocator's. We did not measure the live heap this time, so a leak is not ruled out.
