@@ -441,6 +441,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [760](bug-760-change-status-after-moves.md) | `lattice change status` did not follow moves. | fixed |
 | [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | fixed |
 | [762](bug-762-slow-backers.md) | The case `slow_backers` demanded what the protocol forbids. | fixed |
+| [780](bug-780-the-long-tier.md) | The long tier has not passed as a whole. | **open** |
 | [790](bug-790-a-day-of-26-hours.md) | The doctor passed a disk that was too small. | fixed |
 | [810](bug-810-chunks-that-came-back.md) | Chunks that a start could not read never got a held record, so replacing disks lost their blocks. | fixed |
 | [840](bug-840-a-lookup-ends-too-soon.md) | A validator crashed at its start, in the C library. | fixed |

@@ -1,0 +1,19 @@
+# Bug 780: The long tier has not passed as a whole
+
+**Open.** Its steps were run one by one on a machine that drills kept full, so none of their times means anything.
+
+| step | commit | result |
+|---|---|---|
+| `attacks`, `generated` | c6487364 | passed |
+| `long_real_time` | fcc07594 | passed |
+| `long_promises` | e3e08028 | [two cases failed](promises-at-the-hand-over.md), and held on 1cc2ade6 |
+| `long_simulated` | fcc07594 | 17 of 24 tests had passed when this was written |
+| `mechanisms` | eab98e14 | 323 of 326 rows. Three switches had been ported to the wrong lines, and were moved |
+| `planted_bugs` | eab98e14 | did not end |
+
+**The planted stalls are the doubtful part.** `stall-a-late-chain-is-shut-out` no longer compiled, and was ported. `stall-announcements-are-doubted` was not found in 55 CPU-minutes, where the first run used to find it.
+`stall-entries-go-to-two-leaders` was not found in 562 runs on f962f84c. Neither search had used up its runs.
+Our guess is that the hurry ends a stalled view too soon for these faults to bite. If so, they need stronger forms.
+
+**A wrong idea.** To compare 754a8bc6 with 1cc2ade6 under equal conditions, we played `six-hundred-overloaded` on both at once, on 11 cores each. The 1,200 validators used up the machine's 32,768 process ids,
+and 75 and 105 of them ended for want of a thread. Accepted blocks waited 113 and 85 s, which says nothing about either commit.
