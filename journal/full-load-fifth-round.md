@@ -79,7 +79,7 @@ These were on 1cc2ade6, on another 150 machines.
 | the same again | 33.1 | 47.4 | 53.8 |
 
 **The crash cost the other three rows.** Its host went on to the next drill alone, and the others waited for it until the time that we had was nearly used up. A batch should stop at the first host that fails.
-So these two are of trial 2's build, and `full-150-down` was not played after c1d756ad.
+Two of them had been played on trial 2's build.
 
 | scenario | p50 | p99 | longest | p99 in the last round |
 |---|---|---|---|---|
@@ -91,10 +91,23 @@ The old code was 2 to 4 s quicker among 1,000 on those machines than on the last
 **The reference's p99 was worse than the last round's 5.2 s.** Its first five bursts took the same time as then. One block of the sixth was late, and the whole seventh took 1.3 s longer.
 In that burst two of the five validators that we sampled were held back by a small window, which company would have let them pass. We did not find why it had shrunk, and cannot rule out these changes.
 
-**The question that is left** for many machines is whether the whole thousand keeps the 60 s, and what those three rows give on the final code.
+## A second batch
+
+**The question** was whether the whole thousand keeps the 60 s, and what those three rows give on 1cc2ade6. These 150 machines were older: the one that we asked had an EPYC of family 25, and one of the batch before had family 26.
+Before the attack, a large block among 1,000 took 11 s on them, where it had taken 6 or 7. No older code ran there, so **these runs cannot tell slower machines from slower code.**
+
+| scenario | p50 | p99 | longest |
+|---|---|---|---|
+| `full-150-down`, 43 s, first on the fresh machines | 7.1 | 12.3 | 14.6 |
+| `full-thousand-malicious`, whole | 63.7 | 81 of 5,920 were not final 90 s after the load | 130 among the final ones, and 67 from acceptance |
+| `full-third-malicious`, 61 s | 19.8 | 30.8 | 35.4 |
+| `full-target-light` | | no record had come when our time ended | |
+
+No invalid block became final, no honest validator was punished, and the audit found no block gone. In the thousand, some fetches of a bundle that the drill timed under load failed.
+It finished about 30 blocks a second. **Backers took them in waves 36 s apart,** of over 800 in 12 s and then hardly any. Each wave filled the relay blocks, and some cores were idle before the next. Damping that is the next thing to try.
 
 ## Not tried
 
-- The whole 120 s of `full-thousand-malicious`. Once the disputes were over, these machines finished roughly 40 blocks a second of the 50 that it offers, to judge by the runs' last 20 s.
+- The whole thousand on the faster machines. Once the disputes were over, they finished roughly 40 blocks a second of the 50 that it offers, to judge by the runs' last 20 s.
 - Backers still cut the credits for some 10 s after the faster machines have fallen idle.
 - Availability votes to one backer, a bitmap for dispute votes and fewer roots of readers. Here they were 8% of the messages, and under 3% and 1% of the bytes.

@@ -29,7 +29,7 @@ A check of 5 MiB and 100 ms takes 115 ms of a core. 150 machines of 4 cores give
 | `full-target-light` | 42 × 48, on the 437 cores that its steady load leaves: 0.53 s | 1.8 | 11.6 | 6 |
 | `full-thousand-malicious` | 300 × 99 and 233 × 235 more, of 17 ms on average, on 470 cores: 3.1 s | 5.4 | 47.4 | 9 |
 
-[The runs](full-load-fifth-round.md) are of three builds. These are the mean seconds of their slowest 1% of blocks.
+[The runs](full-load-fifth-round.md) are of three builds, all on the faster of the machines that we had. On older ones, 150 down took 12.3 s and a hostile third 30.8 s. These are the mean seconds of their slowest 1% of blocks.
 
 | | saved | included | drawn | approved | parent or dispute | proven |
 |---|---|---|---|---|---|---|
