@@ -8,7 +8,7 @@
 | `long_real_time` | fcc07594 | passed |
 | `long_promises` | e3e08028 | [two cases failed](promises-at-the-hand-over.md), and held on 1cc2ade6 |
 | `long_simulated` | fcc07594 | 17 of 24 tests had passed when this was written |
-| `mechanisms` | eab98e14 | 323 of 326 rows. Three switches had been ported to the wrong lines, and were moved |
+| `mechanisms` | eab98e14 | 323 of 326 rows. Three switches had been ported to the wrong lines, and all rows hold on d1280f29 |
 | `planted_bugs` | eab98e14 | did not end |
 
 **The planted stalls are the doubtful part.** `stall-a-late-chain-is-shut-out` no longer compiled, and was ported. `stall-announcements-are-doubted` was not found in 55 CPU-minutes, where the first run used to find it.

@@ -9,5 +9,6 @@
 the slow spell left a queue of 50 s. After it, backers took one block in each interval, so that queue never shrank.
 
 **Not known** is whether the workers had more to give. The drill slows a check by a multiple of its CPU time, which grows on a busy machine. We did not play the first release on the same cores, so this may be a regression.
+One run of 754a8bc6 on 22 threads, ten minutes later, recovered in 32 s. That points to the rules for overloaded large networks, which came after it.
 
 **The test.** Only `lattice drill scenarios/cascade-heavy.toml` shows it. CI does not play that. Two smaller copies for the simulator did not end in the minutes that were left.
