@@ -59,6 +59,8 @@ pub struct Collection {
     approvers: Signers,
     /// The signers of the certificate that is with a worker, or was submitted.
     certified: Option<Signers>,
+    /// When a submitted certificate is made again, since a full queue may have dropped it.
+    repeat_ms: u64,
     /// How many approvals there were when they were last summed as evidence.
     reported: usize,
     is_reporting: bool,
@@ -86,6 +88,7 @@ impl Collection {
             approvals: LooseApprovals::new(pending.serial, pending.id),
             approvers: Signers::default(),
             certified: None,
+            repeat_ms: u64::MAX,
             reported: 0,
             is_reporting: false,
             has_news: false,
@@ -125,7 +128,7 @@ impl Collection {
     /// When [`Self::act`] has something to do.
     pub fn due_ms(&self) -> u64 {
         match (&self.certified, self.has_news) {
-            (Some(_), _) => u64::MAX,
+            (Some(_), _) => self.repeat_ms,
             (None, true) => 0,
             (None, false) => self.collector.due_ms(),
         }
@@ -133,7 +136,7 @@ impl Collection {
 
     /// Gives those who are to be called.
     pub fn act(&mut self, ctx: &mut Context, pending: &Pending) -> Vec<ValidatorIndex> {
-        self.has_news = false;
+        (self.has_news, self.repeat_ms) = (false, u64::MAX);
         self.report(ctx, pending);
         if let Some(signers) = self.collector.certificate(ctx.validator_set.needs()) {
             let signers = self.certified.insert(Signers::from_iter(signers)).clone();
@@ -167,6 +170,7 @@ impl Collection {
                 let tickets = approvals.signers.iter().filter_map(|one| self.tickets.get(&one));
                 let assignments = tickets.map(|(_, assignment)| assignment.clone()).collect();
                 ctx.meters.done("collected");
+                self.repeat_ms = ctx.now + ctx.policy.silence_ms;
                 ctx.submit(Entry::Certificate(ApprovalCertificate { approvals, assignments }));
             }
             // A signer has been forgotten meanwhile.

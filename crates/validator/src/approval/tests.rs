@@ -179,6 +179,18 @@ fn a_collector_submits_one_certificate_and_counts_no_forged_or_borrowed_approval
     assert_eq!(h.submitted(), []);
 }
 
+#[test]
+fn a_certificate_that_does_not_land_is_submitted_again() {
+    let (mut h, mut collecting) = collector(candidates(0)[0]);
+    approve(&mut h, &mut collecting, &DRAWN.approvers(0, DRAWN.everyone()).unwrap());
+    let submitted = [0, h.ctx.policy.silence_ms - 1, 1].map(|ms| {
+        h.pass(ms);
+        settle(&mut h, &mut collecting);
+        h.submitted()
+    });
+    assert_eq!(submitted, [vec![DRAWN.certificate(0)], vec![], vec![DRAWN.certificate(0)]]);
+}
+
 fn forge(h: &mut Harness, collecting: &mut Collecting, forgers: &[ValidatorIndex]) {
     for &forger in forgers {
         let real = approval(forger);

@@ -40,3 +40,4 @@ mod seeds;
 mod stalls;
 mod suspension;
 mod unrunnable_rules;
+mod unseen_losses;
