@@ -140,3 +140,26 @@ pub fn a_block_that_waits_for_its_chains_rate_says_so(net: &Devnet, chain: &str)
         });
     }
 }
+
+/// Bug 1015. The same rules are scheduled already, but on other terms than the order's.
+pub fn an_upgrade_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, chain: &str) {
+    let terms = || net.json(&["chain", "show", chain]);
+    let producer = text(&terms()["producers"][0]).to_owned();
+    let mut variants = 1..;
+    for (earlier, order) in [(&[][..], &["--from=1"][..]), (&["--from=900"], &[])] {
+        until("the upgrade loses a race", || {
+            let module = net.file("outrun", &toy::padded(variants.next().unwrap(), 2000));
+            let upgrade = ["chain", "upgrade", chain, &module, "--key", net.key(chain)];
+            let before = net.json(&[&upgrade, earlier].concat());
+            let rival = ["chain", "producers", chain, &producer, "--key", net.key(chain)];
+            let mut rival = net.command(&rival).spawn().unwrap();
+            let raced = net.command(&[&upgrade, order].concat()).output().unwrap();
+            rival.wait().unwrap();
+            let after = terms();
+            let has_lost = ["schedule", "outgoing"].iter().all(|key| after[key] == before[key]);
+            assert_eq!(raced.status.success(), !has_lost, "{order:?}: {after}");
+            net.prints(&[&upgrade[..], &["--from=1"]].concat());
+            has_lost.then_some(())
+        });
+    }
+}
