@@ -186,6 +186,9 @@ impl Registrar {
             self.network.stands_at(&snapshot).await?,
             "chains have changed since height {height}"
         );
+        if let Some(names) = self.network.ordered_since(&snapshot).await? {
+            bail!("the owners of {names} have given orders since height {height}");
+        }
         Ok((snapshot, bytes))
     }
 

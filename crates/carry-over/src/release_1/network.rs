@@ -86,4 +86,14 @@ impl Network {
         };
         self.agreed("/v1/chains", is_same).await
     }
+
+    /// Names the chains whose owners have given orders that `snapshot` lacks, if there are any.
+    pub async fn ordered_since(&self, snapshot: &Snapshot) -> Result<Option<String>, Error> {
+        let changed = |now: Vec<Standing>| {
+            let pairs = snapshot.chains.iter().zip(now);
+            let changed = pairs.filter(|(then, now)| then.sequence != now.sequence);
+            Vec::from_iter(changed.map(|(then, _)| then.name.to_string())).join(", ")
+        };
+        Ok(Some(self.agreed("/v1/chains", changed).await?).filter(|names| !names.is_empty()))
+    }
 }

@@ -75,6 +75,8 @@ pub(crate) struct Standing {
     pub finalized: Tip,
     pub included: Tip,
     pub registrar_sequence: u64,
+    /// The owner's.
+    pub sequence: u64,
     #[serde(flatten)]
     pub terms: Terms,
 }

@@ -146,11 +146,19 @@ impl Accept {
         let refused = || format!("{} is refused", self.file.display());
         let new = package.successor(old.validator_set()).with_context(refused)?;
         let snapshot = Snapshot::read(old.validator_set(), &package.contents.snapshot)?;
-        let stands = Runtime::new()?.block_on(old.stands_at(&snapshot)).context(
+        let runtime = Runtime::new()?;
+        let stands = runtime.block_on(old.stands_at(&snapshot)).context(
             "the old network does not confirm its tips; if it has been switched off, join the new \
              one with `lattice init --rejoin`",
         )?;
         ensure!(stands, "{}: the old network's chains have changed since its snapshot", refused());
+        // The signing cannot be undone, so a refusal would let one owner stop all chains for good.
+        if let Some(names) = runtime.block_on(old.ordered_since(&snapshot))? {
+            println!(
+                "the owners of {names} gave the old network orders after the signing, and must give \
+                 them to the new one again"
+            );
+        }
 
         let identity = Identity::new(new, secrets::read(&old_config.keys)?)?;
         let config = Config {

@@ -8,6 +8,7 @@ mod history;
 mod late;
 mod payments;
 mod site;
+mod stale_copy;
 
 use common::{Running, eventually, free_address};
 use history::{History, SIZE};
