@@ -109,6 +109,9 @@ impl Gateway {
                 family.push(end);
             }
         }
+        for block in &family {
+            self.keep_unproven(block).await;
+        }
         // The parent is free only once this is on disk, or a restart would deliver the family beside
         // its replacements.
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;

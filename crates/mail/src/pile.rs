@@ -87,10 +87,32 @@ impl Pile {
 
     /// The end of the run from `first` that a block can take while the proofs of these `epochs` count.
     pub fn reach(&self, first: u64, epochs: &RangeInclusive<u32>) -> u64 {
-        let sources = self.run(first).chain(self.anchor.as_deref()).map(|letter| &letter.source);
-        let proven =
-            sources.filter(|source| source.finality.is_fit(epochs)).map(Source::sent).max();
-        proven.unwrap_or(0).clamp(first, self.lacks(first))
+        let lacks = self.lacks(first);
+        // Beyond a letter's own end, its proof serves only with all the messages up to its source's.
+        let end = |letter: &Letter| {
+            [letter.source.sent(), letter.numbers().end].into_iter().find(|end| *end <= lacks)
+        };
+        let letters = self.run(first).chain(self.anchor.as_deref());
+        letters.filter(|it| it.source.finality.is_fit(epochs)).filter_map(end).fold(first, u64::max)
+    }
+
+    /// Makes the anchor from a verified letter and gives it, if more messages can be taken with that.
+    pub fn anchor_by(
+        &mut self,
+        letter: &Letter,
+        first: u64,
+        epochs: &RangeInclusive<u32>,
+    ) -> Option<Arc<Letter>> {
+        let (reach, lacks) = (self.reach(first, epochs), self.lacks(first));
+        if reach == lacks {
+            return None;
+        }
+        let old = self.anchor.replace(letter.only(lacks..lacks).into());
+        if self.reach(first, epochs) > reach {
+            return self.anchor.clone();
+        }
+        self.anchor = old;
+        None
     }
 
     /// Whether it needs no new anchor, for its messages from `first` on or for skipping them.
@@ -112,10 +134,11 @@ impl Pile {
             return None;
         }
         let run = || self.run(numbers.start).chain(self.anchor.as_deref());
-        let (place, last) = run().enumerate().find(|(_, letter)| is_fit(&&letter.source))?;
-        let needed = run()
-            .enumerate()
-            .take_while(|(at, it)| *at <= place || it.numbers().start < numbers.end);
-        Letter::join(needed.map(|(_, letter)| letter), &last.source, numbers.clone()).ok()
+        run().enumerate().filter(|(_, letter)| is_fit(&&letter.source)).find_map(|(place, last)| {
+            let needed = run()
+                .enumerate()
+                .take_while(|(at, it)| *at <= place || it.numbers().start < numbers.end);
+            Letter::join(needed.map(|(_, letter)| letter), &last.source, numbers.clone()).ok()
+        })
     }
 }

@@ -147,6 +147,21 @@ impl Client {
         to: &ChainName,
         first: u64,
     ) -> Result<Option<Letter>, Error> {
+        unless_gone(self.kept_letter(proof, to, first).await)
+    }
+
+    /// How many messages a chain has sent to `to` up to this final block, unless the block is gone.
+    pub async fn sent_by(&self, proof: &Proof, to: &ChainName) -> Result<Option<u64>, Error> {
+        let letter = self.kept_letter(proof, to, u64::MAX).await;
+        unless_gone(letter.map(|letter| Some(letter.map_or(0, |it| it.source.sent()))))
+    }
+
+    async fn kept_letter(
+        &self,
+        proof: &Proof,
+        to: &ChainName,
+        first: u64,
+    ) -> Result<Option<Letter>, Error> {
         let header = &proof.header;
         if header.mail.is_none() {
             return Ok(None);
@@ -172,9 +187,7 @@ impl Client {
             return Ok(Some(letter));
         }
         // Only the whole bundle proves that there is no row, or that nothing was left out.
-        let Some(bundle) = unless_gone(self.bundle(header.id()).await.map(Some))? else {
-            return Ok(None);
-        };
+        let bundle = self.bundle(header.id()).await?;
         let (finality, to) = (Finality::of_block(proof.clone()), to.clone());
         Ok(blocking(move || Opened::new(&bundle).ok()?.letter(&to, finality)).await)
     }

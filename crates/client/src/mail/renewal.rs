@@ -4,8 +4,9 @@
 //! enough: an empty letter with that row, and the few hashes between the old letters and its end.
 
 use crate::{Client, Code, Error, blocking};
-use lattice_mail::{Finality, Lacks, Letter, Pile, Source};
-use lattice_protocol::ChainName;
+use lattice_mail::{Finality, Flaw, Lacks, Letter, Pile, Source};
+use lattice_protocol::{ChainName, Proof};
+use std::ops::Range;
 
 /// What the sender's own gateway has kept, and validators may not have any more.
 pub trait Shelf: Sync {
@@ -21,6 +22,10 @@ impl Shelf for () {
     async fn letter_with(&self, _: u64) -> Option<Letter> {
         None
     }
+}
+
+fn gone(tip: &Proof) -> Error {
+    Code::Expired.because(format!("the later blocks of {} have expired", tip.header.chain)).into()
 }
 
 impl Client {
@@ -42,29 +47,65 @@ impl Client {
         }
         let tip = self.polling().final_block(from, number).await?;
         let finality = Finality::of_tip(self.validator_set().epoch(), tip.header.clone(), proof);
-        let gone = || Code::Expired.because(format!("the later blocks of {from} have expired"));
         // An idle sender's last bundle expires, and then only those who kept its row have it.
         let kept = newest.filter(|source| *source.finality.header() == tip.header);
         let source = match kept.cloned().or_else(|| shelf.source(finality.clone())) {
             Some(source) => source,
-            None => self.letter(&tip, to, u64::MAX).await?.ok_or_else(gone)?.source,
+            None => self.letter(&tip, to, u64::MAX).await?.ok_or_else(|| gone(&tip))?.source,
         };
         let source = Source { finality, ..source };
         let end = Some(pile.lacks(first)).filter(|end| (first + 1..source.sent()).contains(end));
         let end = end.unwrap_or(source.sent());
         let last = pile.letters().find(|letter| letter.numbers().end == end);
-        let mut known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
+        let known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
+        let anchor = self.joined((&tip, to), (&source, end..end), known, (pile, shelf)).await?;
+        self.genuine(anchor, to).await
+    }
+
+    /// Completes a letter that has the source of `tip` and lacks the hashes after its messages.
+    /// There is none if the chain has not sent them.
+    pub async fn proven(
+        &self,
+        tip: &Proof,
+        to: &ChainName,
+        claim: Letter,
+        shelf: &impl Shelf,
+    ) -> Result<Option<Letter>, Error> {
+        let (source, numbers) = (claim.source.clone(), claim.numbers());
+        if numbers.end > source.sent() {
+            return Ok(None);
+        }
+        let letter = self
+            .joined((tip, to), (&source, numbers), vec![claim], (&Pile::default(), shelf))
+            .await?;
+        let (validator_set, to) = (self.validator_set().clone(), to.clone());
+        blocking(move || match letter.verify(&validator_set, &to) {
+            Ok(()) => Ok(Some(letter)),
+            Err(Flaw::Forged(_)) => Ok(None),
+            Err(flaw) => Err(Code::WrongMail.because(flaw).into()),
+        })
+        .await
+    }
+
+    /// [`Letter::join`], with whichever further letters it needs. It is not verified.
+    async fn joined(
+        &self,
+        (tip, to): (&Proof, &ChainName),
+        (source, numbers): (&Source, Range<u64>),
+        mut known: Vec<Letter>,
+        (pile, shelf): (&Pile, &impl Shelf),
+    ) -> Result<Letter, Error> {
         loop {
-            let message = match Letter::join(&known, &source, end..end) {
-                Ok(anchor) => return self.genuine(anchor, to).await,
+            let message = match Letter::join(&known, source, numbers.clone()) {
+                Ok(letter) => return Ok(letter),
                 Err(Lacks(message)) => message,
             };
             let held = pile.letters().find(|letter| letter.numbers().contains(&message));
             let letter = match held.cloned().or(shelf.letter_with(message).await) {
                 Some(letter) => Some(letter),
-                None => self.letter_with(&tip, to, message).await?,
+                None => self.letter_with(tip, to, message).await?,
             };
-            known.push(letter.filter(|letter| !known.contains(letter)).ok_or_else(gone)?);
+            known.push(letter.filter(|letter| !known.contains(letter)).ok_or_else(|| gone(tip))?);
         }
     }
 

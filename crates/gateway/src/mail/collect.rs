@@ -146,17 +146,25 @@ impl Gateway {
                 return Ok(Cursor { block: Some(block - 1), message });
             }
         }
+        if next.block == Some(tip.header.number) {
+            self.count_up_to(&tip).await?;
+        }
         Ok(next)
     }
 
     /// Keeps what is new in a verified letter, until its sender's pile has `most_bytes`.
     pub(super) async fn file(&self, mut letter: Letter, most_bytes: usize) -> Result<(), Problem> {
         let from = letter.sender().clone();
-        if letter.source.sent() <= self.office.held.borrow().mailbox.received(&from) {
-            return Ok(());
-        }
-        if !letter.source.finality.is_fit(&self.epochs()) {
+        let is_taken = letter.source.sent() <= self.office.held.borrow().mailbox.received(&from);
+        let epochs = self.epochs();
+        if !is_taken && !letter.source.finality.is_fit(&epochs) {
             letter = self.questions.client.renewed(&letter, &self.chain, &()).await?;
+        }
+        if epochs.contains(&letter.source.finality.epoch) {
+            self.office.count(letter.source.finality.header(), letter.source.sent());
+        }
+        if is_taken {
+            return Ok(());
         }
         let parts = self.office.change(|held| {
             let (first, pile) = (held.mailbox.received(&from), held.piles.entry(from).or_default());
@@ -166,7 +174,10 @@ impl Gateway {
             {
                 return vec![pile.anchor.insert(letter.into()).clone()];
             }
-            Vec::from_iter(std::iter::from_fn(|| pile.add(&letter, first, most_bytes)))
+            let mut parts =
+                Vec::from_iter(std::iter::from_fn(|| pile.add(&letter, first, most_bytes)));
+            parts.extend(pile.anchor_by(&letter, first, &epochs));
+            parts
         });
         self.write_letters(parts).await;
         Ok(())

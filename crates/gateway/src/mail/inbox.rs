@@ -47,6 +47,9 @@ struct Peer {
     waiting: u64,
     /// The first of those, which the gateway has. If none is ready while some wait, import or skip them.
     ready: u64,
+    /// Present if more may wait, since its last blocks have expired unread. Importing its letters ends that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    uncertain: Option<bool>,
     /// To the peer, up to `parent`.
     sent: u64,
     /// How the rules have failed on its next message.
@@ -103,11 +106,15 @@ impl Gateway {
         let (epochs, aside) =
             (self.epochs(), self.set_aside(&mailbox, terms.rules_at(parent.number + 1).hash));
         let piles = self.office.held.borrow().piles.clone();
+        let mut tallies = self.office.tallies.lock().clone();
+        tallies.retain(|_, tally| tally.sent > 0 || tally.is_uncertain());
         let peer = |name: &ChainName| {
             let (received, pile) = (mailbox.received(name), piles.get(name));
+            let tally = tallies.get(name).copied().unwrap_or_default();
             let peer = Peer {
                 received,
-                waiting: pile.map_or(0, Pile::sent).saturating_sub(received),
+                waiting: pile.map_or(0, Pile::sent).max(tally.sent).saturating_sub(received),
+                uncertain: tally.is_uncertain().then_some(true),
                 ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
                 sent: mailbox.rows.get(name).map_or(0, |row| row.sent.count()),
                 set_aside: aside.get(name).map(|it| it.reason.clone()),
@@ -118,7 +125,13 @@ impl Gateway {
             parent: parent.id,
             time_ms: time_ms.max(mailbox.time_ms),
             messages: messages.collect(),
-            peers: mailbox.rows.keys().chain(piles.keys()).map(peer).collect(),
+            peers: mailbox
+                .rows
+                .keys()
+                .chain(piles.keys())
+                .chain(tallies.keys())
+                .map(peer)
+                .collect(),
         })
     }
 }
@@ -160,6 +173,7 @@ pub(super) async fn import(
         let (from, numbers) = (letter.sender().clone(), letter.numbers());
         gateway.relay_time(0).await?;
         gateway.file(letter, usize::MAX).await?;
+        gateway.write_tallies().await;
         Ok(Json(Imported { from, first: numbers.start, next: numbers.end }))
     });
     import.await.map_err(|error| Code::Internal.because(error))?

@@ -15,9 +15,7 @@ use lattice_protocol::{BlockId, ChainName, Proof, Tip};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
-const PAUSE: Duration = Duration::from_secs(1);
-/// A gateway that has missed more of its chain's blocks fetches only so many, the newest.
-const MOST_MISSED: u64 = 256;
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// Peers that are asked about at once.
 pub(super) const PEERS_AT_ONCE: usize = 8;
 
@@ -41,7 +39,8 @@ impl Gateway {
         .await;
         let (store, mut taken) = (&self.office.given().0, Vec::new());
         self.office.change(|held| {
-            held.note_sent(&kept.0);
+            held.note_sent(number, &kept.0);
+            held.seen.insert(number);
             if number > held.number {
                 (held.number, held.mailbox) = (number, kept.1.clone());
             }
@@ -81,41 +80,6 @@ impl Gateway {
         let header = timeout(2 * PAUSE, self.due_proof(number)).await.ok()?.ok()?.header;
         let is_it = header.parent == id && header.mail.is_some();
         is_it.then(|| Tip { number: number - 1, id, head: header.parent_head })
-    }
-
-    async fn fetch_and_keep(&self, number: u64) -> Result<bool, Problem> {
-        let proof = self.due_proof(number).await?;
-        if proof.header.mail.is_some() {
-            self.keep_mail(&proof, &self.questions.client.bundle(proof.ruling.block).await?).await;
-        }
-        Ok(proof.header.mail.is_some())
-    }
-
-    /// For the final tip, if another producer or a lost disk has had it. Gives the blocks before it
-    /// that are missed too.
-    pub(super) async fn keep_tip(&self, tip: u64) -> Result<std::ops::Range<u64>, Problem> {
-        let kept = self.office.held.borrow().number;
-        let is_missed = tip > kept && self.fetch_and_keep(tip).await?;
-        Ok(if is_missed { kept.max(tip.saturating_sub(MOST_MISSED)) + 1..tip } else { 0..0 })
-    }
-
-    pub(super) async fn keep_blocks(&self, mut missed: std::ops::Range<u64>) -> Infallible {
-        let mut seen = 0;
-        loop {
-            for number in std::mem::take(&mut missed).rev() {
-                if self.fetch_and_keep(number).await != Ok(true) {
-                    break;
-                }
-            }
-            self.until(Duration::MAX, |ledger| ledger.final_number() > seen).await;
-            let tip = self.ledger.borrow().final_number();
-            // The gateway's own deliveries keep their blocks meanwhile.
-            sleep(PAUSE).await;
-            match self.keep_tip(tip).await {
-                Err(problem) if problem.code.is_passing() => {}
-                kept => (seen, missed) = (tip, kept.unwrap_or_default()),
-            }
-        }
     }
 
     /// Several rounds fit into the time for which validators keep a bundle.

@@ -2,12 +2,15 @@
 //! waits, and `prepare` makes envelopes. `store` is their disk, and the [`Office`] is what they share.
 
 mod collect;
+mod gaps;
 mod inbox;
 mod keep;
 mod outbox;
 mod posts;
 mod prepare;
 mod store;
+mod tally;
+mod unproven;
 
 pub(super) use posts::has_body_of;
 
@@ -89,6 +92,12 @@ struct Held {
     /// The newest final block whose mailbox is kept, and that mailbox.
     number: u64,
     mailbox: Mailbox,
+    /// Each block up to this one is kept, or gone from the network.
+    whole: u64,
+    /// The later blocks that are kept.
+    seen: BTreeSet<u64>,
+    /// Blocks that may be final, whose envelopes wait for a proof.
+    unproven: BTreeSet<(u64, BlockId)>,
     /// By their senders.
     piles: BTreeMap<ChainName, Pile>,
     /// For each receiver, the blocks with messages that it may not have taken, and their numbers.
@@ -103,6 +112,8 @@ pub(super) struct Office {
     mailboxes: Mutex<VecDeque<(Digest, Mailbox)>>,
     /// Bodies are prepared one at a time.
     running: Arc<tokio::sync::Mutex<()>>,
+    proving: tokio::sync::Mutex<()>,
+    tallies: Mutex<tally::Tallies>,
     aside: Mutex<BTreeMap<ChainName, Aside>>,
     /// The latest relay time that is proven, and when that was asked for.
     clock: Mutex<(u64, Option<Instant>)>,
@@ -139,7 +150,9 @@ pub(super) fn routes() -> Router<Arc<Gateway>> {
 impl Gateway {
     pub(super) async fn open_office(&self, data: &Path, senders: Senders) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
-        let (held, store) = self.on_disk(move |disk| Ok((store.load(disk)?, store))).await?;
+        let (held, tallies, store) =
+            self.on_disk(move |disk| Ok((store.load(disk)?, store.tallies()?, store))).await?;
+        *self.office.tallies.lock() = tallies;
         self.office.given.get_or_init(|| (store, senders));
         self.office.held.send_replace(held);
         Ok(())
@@ -158,9 +171,10 @@ impl Gateway {
             }
         };
         let mut held = self.office.held.subscribe();
+        let has_mail = |it: &Held| it.number > 0 || !it.piles.is_empty() || !it.unproven.is_empty();
         tokio::select! {
             () = is_listed => {}
-            () = async { drop(held.wait_for(|it| it.number > 0 || !it.piles.is_empty()).await) } => {}
+            () = async { drop(held.wait_for(has_mail).await) } => {}
         }
     }
 
@@ -180,11 +194,14 @@ impl Gateway {
         self.until(Duration::MAX, |ledger| ledger.terms.is_ok()).await;
         // Without it, letters would be fetched that were taken long ago.
         let tip = self.ledger.borrow().final_number();
-        let missed = self.keep_tip(tip).await.unwrap_or_default();
+        _ = self.keep_tip(tip).await;
         _ = self.relay_time(0).await;
         tokio::join!(
             self.collect(),
-            self.keep_blocks(missed),
+            self.keep_tips(),
+            self.fill_gaps(),
+            self.keep_proving(),
+            self.keep_tallies(),
             self.renew(),
             self.keep_time(),
             self.forget_what_has_arrived()

@@ -19,7 +19,7 @@ use utoipa::IntoParams;
 const EXPORTED_BYTES: usize = 4 << 20;
 
 /// What the gateway has kept for one receiver.
-struct Outbox<'a>(&'a Gateway, &'a ChainName);
+pub(super) struct Outbox<'a>(pub &'a Gateway, pub &'a ChainName);
 
 impl Shelf for Outbox<'_> {
     fn source(&self, finality: Finality) -> Option<Source> {
@@ -67,6 +67,7 @@ impl Outbox<'_> {
         if number == 0 {
             return Ok(None);
         }
+        gateway.prove_all().await?;
         let (tip, _) = tokio::try_join!(gateway.due_proof(number), gateway.relay_time(0))?;
         let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
         let Some(source) = mailbox.source(to, Finality::of_block(tip.clone())) else {

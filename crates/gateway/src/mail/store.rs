@@ -6,12 +6,16 @@
 //! | `in/SENDER.NUMBER` | a letter that begins with that message, until a final block has taken it |
 //! | `in/SENDER.anchor` | a later proof for that sender's letters |
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
+//! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
+//! | `whole` | the number up to which no block's letters are left to fetch |
+//! | `tallies` | how far each sender's messages are counted |
 
-use super::Held;
+use super::{Held, tally::Tallies};
 use crate::disk::{Disk, DiskError, at, unsealed};
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use lattice_mail::{Letter, Mailbox};
-use lattice_protocol::{ChainName, decode, encode};
+use lattice_protocol::{BlockId, ChainName, decode, encode};
 use parking_lot::Mutex;
 use std::{
     fs,
@@ -24,7 +28,7 @@ pub(super) type Sent = Vec<(ChainName, Letter)>;
 
 pub(super) struct Store {
     root: PathBuf,
-    /// The number in `mailbox`.
+    /// The number in `mailbox`. Writers of one file take turns by it.
     number: Mutex<u64>,
 }
 
@@ -41,6 +45,10 @@ fn read<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, DiskError> {
     Ok(value)
 }
 
+fn name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
 impl Store {
     pub fn in_directory(data: &Path) -> Self {
         Self { root: data.join("mail"), number: Mutex::default() }
@@ -48,7 +56,8 @@ impl Store {
 
     pub fn load(&self, disk: &Disk) -> Result<Held, DiskError> {
         let (number, mailbox) = read(&self.root.join("mailbox"))?.unwrap_or_default();
-        let mut held = Held { number, mailbox, ..Held::default() };
+        let whole = read(&self.root.join("whole"))?.unwrap_or_default();
+        let mut held = Held { number, mailbox, whole, ..Held::default() };
         *self.number.lock() = number;
         let mut letters = Vec::new();
         for path in self.list(disk, "in")? {
@@ -65,7 +74,17 @@ impl Store {
             }
         }
         for path in self.list(disk, "out")? {
-            held.note_sent(&read(&path)?.unwrap_or_default());
+            let Ok(block) = name(&path).parse() else { continue };
+            match read(&path)? {
+                Some(sent) => held.note_sent(block, &sent),
+                None => held.whole = held.whole.min(block.saturating_sub(1)),
+            }
+        }
+        for path in self.list(disk, "unproven")? {
+            let parts = name(&path).split_once('-');
+            held.unproven.extend(
+                parts.and_then(|(number, id)| number.parse::<u64>().ok().zip(id.parse().ok())),
+            );
         }
         Ok(held)
     }
@@ -109,15 +128,55 @@ impl Store {
         mailbox: &Mailbox,
         sent: &Sent,
     ) -> Result<(), DiskError> {
-        if !sent.is_empty() {
-            disk.write(&self.sent_path(block), &encode(sent))?;
-        }
+        self.keep_sent(disk, block, sent)?;
         let mut number = self.number.lock();
         if block > *number {
             disk.write(&self.root.join("mailbox"), &encode(&(block, mailbox)))?;
             *number = block;
         }
         Ok(())
+    }
+
+    /// What the file has for other receivers stays.
+    pub fn keep_sent(&self, disk: &Disk, block: u64, sent: &Sent) -> Result<(), DiskError> {
+        if sent.is_empty() {
+            return Ok(());
+        }
+        let (path, _turn) = (self.sent_path(block), self.number.lock());
+        let mut all: Sent = read(&path)?.unwrap_or_default();
+        all.retain(|(old, _)| sent.iter().all(|(new, _)| old != new));
+        all.extend_from_slice(sent);
+        disk.write(&path, &encode(&all))
+    }
+
+    pub fn keep_whole(&self, disk: &Disk, block: u64) -> Result<(), DiskError> {
+        disk.write(&self.root.join("whole"), &encode(&block))
+    }
+
+    pub fn tallies(&self) -> Result<Tallies, DiskError> {
+        Ok(read(&self.root.join("tallies"))?.unwrap_or_default())
+    }
+
+    pub fn keep_tallies(&self, disk: &Disk, all: &Tallies) -> Result<(), DiskError> {
+        let _turn = self.number.lock();
+        disk.write(&self.root.join("tallies"), &encode(all))
+    }
+
+    pub fn unproven_path(&self, (number, id): (u64, BlockId)) -> PathBuf {
+        self.root.join(format!("unproven/{number}-{id}"))
+    }
+
+    pub fn unproven(&self, block: (u64, BlockId)) -> Result<Option<Bytes>, DiskError> {
+        read(&self.unproven_path(block))
+    }
+
+    pub fn keep_unproven(
+        &self,
+        disk: &Disk,
+        block: (u64, BlockId),
+        envelope: &Bytes,
+    ) -> Result<(), DiskError> {
+        disk.write(&self.unproven_path(block), &encode(envelope))
     }
 
     pub fn sent(&self, block: u64, to: &ChainName) -> Result<Option<Letter>, DiskError> {
@@ -127,9 +186,8 @@ impl Store {
 }
 
 impl Held {
-    pub fn note_sent(&mut self, sent: &Sent) {
+    pub fn note_sent(&mut self, block: u64, sent: &Sent) {
         for (to, letter) in sent {
-            let block = letter.source.finality.header().number;
             self.sent.entry(to.clone()).or_default().insert(block, letter.numbers());
         }
     }
