@@ -1,8 +1,10 @@
 //! The chain as its gateway shows it. The gateway verifies proofs and bundles, so we trust it.
 
 mod mail;
+mod news;
 
-pub use mail::Inbox;
+pub use mail::{Inbox, Peer};
+pub use news::News;
 
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use lattice_protocol::BlockId;
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
 use serde::Deserialize;
 
-use crate::{Error, Ledger, Receipt, Store};
+use crate::{Error, Receipt};
 
 const TRIES: u32 = 30;
 const LONGEST_PAUSE_S: u64 = 10;
@@ -69,36 +71,6 @@ impl Gateway {
             r#final: Tip,
         }
         Ok(self.get(&format!("chains/{}", self.chain)).await?.json::<Chain>().await?.r#final)
-    }
-
-    /// The bundles of the final blocks that the store's ledger lacks, oldest first, for
-    /// [`Store::accept`]. The store has those that it made itself, and the network has the last
-    /// day's. So a producer may be stopped at any moment, and for any time.
-    ///
-    /// # Errors
-    /// If the gateway or the disk fails, or the ledger is not this chain's.
-    pub async fn news(&self, store: &Store) -> Result<Vec<Vec<u8>>, Error> {
-        let Tip { number, mut id, mut head } = self.tip().await?;
-        let mut on_disk = store.reachable()?;
-        let mut missing = Vec::new();
-        let only_body = if store.ledger().abroad().is_ok() { "?body=true" } else { "" };
-        while head != hex::encode(store.ledger().head()) {
-            // The parent of a block on disk is on disk too, or is the ledger. So it needs no id.
-            let bundle = match on_disk.remove(&head) {
-                Some(bundle) => bundle,
-                None if missing.len() as u64 >= number => return Err(Error::OtherChain),
-                None => {
-                    let bundle =
-                        self.get(&format!("blocks/{id}/bundle{only_body}")).await?.bytes().await?;
-                    id = self.get(&format!("blocks/{id}")).await?.json::<Status>().await?.parent;
-                    bundle.into()
-                }
-            };
-            head = hex::encode(Ledger::head_before(&bundle).ok_or(Error::OtherChain)?);
-            missing.push(bundle);
-        }
-        missing.reverse();
-        Ok(missing)
     }
 
     /// What proves the transfer with this index in a final block.
@@ -171,10 +143,13 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
             matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         if !busy || tries == TRIES {
             let problem: Problem = response.json().await.unwrap_or_default();
+            let said = format!("{status}: {}", problem.detail);
             // A block that is only dropped may still become final.
             return Err(match problem.block.filter(|block| block.stage != "dropped") {
                 Some(block) => Error::Refused(block.reason.unwrap_or(block.stage)),
-                None => Error::Gateway(format!("{status}: {}", problem.detail)),
+                None if status == StatusCode::GONE => Error::Gone(said),
+                None if status == StatusCode::UNPROCESSABLE_ENTITY => Error::Unfit(said),
+                None => Error::Gateway(said),
             });
         }
         let pause = response.headers().get(RETRY_AFTER).and_then(|s| s.to_str().ok()?.parse().ok());

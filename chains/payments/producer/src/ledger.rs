@@ -104,6 +104,11 @@ impl Ledger {
             .body(Vec::new(), Some(Abroad { arrivals, time_ms: Some(time_ms), ..self.abroad()? })))
     }
 
+    /// Whether this chain takes that one's money.
+    pub fn has_partner(&self, chain: &str) -> bool {
+        self.partners.as_ref().is_some_and(|partners| partners.chains.contains(chain))
+    }
+
     pub(crate) fn abroad(&self) -> Result<Abroad, rules::Error> {
         let partners = self.partners.clone().ok_or(rules::Error::NoPartner)?;
         Ok(Abroad { partners, time_ms: None, arrivals: Vec::new(), remittances: Vec::new() })

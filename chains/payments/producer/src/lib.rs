@@ -14,7 +14,7 @@ mod receipt;
 mod store;
 pub mod wallet;
 
-pub use gateway::{Gateway, Inbox, Status, Tip};
+pub use gateway::{Gateway, Inbox, News, Peer, Status, Tip};
 pub use ledger::Ledger;
 pub use payments_rules as rules;
 pub use receipt::{BadReceipt, Payment, Receipt};
@@ -47,6 +47,12 @@ pub enum Error {
     /// The gateway said no.
     #[error("the gateway answered {0}")]
     Gateway(String),
+    /// The network no longer keeps what was asked for.
+    #[error("the gateway answered {0}")]
+    Gone(String),
+    /// The rules fail on the block or exceed their limits, so the gateway has not taken it.
+    #[error("the gateway answered {0}")]
+    Unfit(String),
     /// The block will never be final.
     #[error("the block was refused: {0}")]
     Refused(String),

@@ -3,19 +3,23 @@
 //! Validators keep no state, and forget a bundle after a day. A block that became final while its
 //! producer was away for longer would leave a head that no ledger can reach. So a bundle is synced
 //! to `LEDGER.HEAD.block` before anybody sees it, and stays until a synced ledger has passed it.
+//! Payments to other chains can share a head, so on a chain with partners it is `HEAD-HASH`.
 //! A file that does not lead to the head in its name is damaged. The name still shows whether its
 //! block has become final, so it stays until that is seen.
 //!
 //! The ledger may also be put back from a backup of any age. So every final bundle is kept for
-//! good, as `LEDGER.final/PARENT`, where `PARENT` is the head that it starts from.
+//! good, as `LEDGER.final/PARENT`, where `PARENT` is the head that it starts from. One that is only
+//! known to lead to the same head as the final one is kept as `LEDGER.final/PARENT.alike/HASH`.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use lattice_protocol::Mail;
+
 use crate::files::{self, Existing};
-use crate::{Error, Ledger};
+use crate::{Error, Ledger, News};
 
 const BLOCK: &str = "block";
 
@@ -30,12 +34,36 @@ fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::File { path: path.into(), cause }
 }
 
-fn named_head(path: &Path) -> String {
-    path.with_extension("").extension().unwrap_or_default().to_string_lossy().into()
+fn short_hash(bundle: &[u8]) -> String {
+    format!("{:.32}", Mail::hash_of(bundle).to_string())
+}
+
+/// The head in a block's name, and the hash if it has one.
+fn named(path: &Path) -> (String, Option<String>) {
+    let name =
+        path.with_extension("").extension().unwrap_or_default().to_string_lossy().into_owned();
+    name.split_once('-')
+        .map_or((name.clone(), None), |(head, hash)| (head.into(), Some(hash.into())))
 }
 
 fn is_sound(path: &Path, bundle: &[u8]) -> bool {
-    Ledger::head_after(bundle).is_some_and(|head| hex::encode(head) == named_head(path))
+    let (head, hash) = named(path);
+    Ledger::head_after(bundle).map(hex::encode) == Some(head)
+        && hash.is_none_or(|hash| hash == short_hash(bundle))
+}
+
+fn read_all(
+    folder: &Path,
+    is_wanted: impl Fn(&Path) -> bool,
+) -> Result<Vec<(PathBuf, Vec<u8>)>, Error> {
+    let mut all = Vec::new();
+    for entry in fs::read_dir(folder).map_err(at(folder))? {
+        let path = entry.map_err(at(folder))?.path();
+        if is_wanted(&path) {
+            all.push((path.clone(), fs::read(&path).map_err(at(&path))?));
+        }
+    }
+    Ok(all)
 }
 
 impl Store {
@@ -63,7 +91,8 @@ impl Store {
     /// If it cannot be written. It must then not be handed in.
     pub fn write_down(&self, bundle: &[u8]) -> Result<Option<Ledger>, Error> {
         let Ok(next) = self.ledger.after(bundle) else { return Ok(None) };
-        let path = self.path.with_added_extension(hex::encode(next.head()));
+        let hash = next.abroad().map(|_| format!("-{}", short_hash(bundle))).unwrap_or_default();
+        let path = self.path.with_added_extension(hex::encode(next.head()) + &hash);
         self.is_in_place()?;
         files::write(&path.with_added_extension(BLOCK), bundle, Existing::Replace)?;
         Ok(Some(next))
@@ -85,7 +114,7 @@ impl Store {
     /// If the blocks cannot be read.
     pub fn damaged(&self) -> Result<Vec<(PathBuf, String)>, Error> {
         let damaged = self.blocks()?.into_iter().filter(|(path, bundle)| !is_sound(path, bundle));
-        Ok(damaged.map(|(path, _)| (path.clone(), named_head(&path))).collect())
+        Ok(damaged.map(|(path, _)| (path.clone(), named(&path).0)).collect())
     }
 
     /// The bundle that is kept as the final one after the ledger's head, if the ledger is an old one.
@@ -97,21 +126,41 @@ impl Store {
         Ok(self.final_after(&self.ledger)?.filter(moves))
     }
 
-    /// Each later head that the files lead to, in hex, with the bundle that ends there.
-    pub(crate) fn reachable(&self) -> Result<HashMap<String, Vec<u8>>, Error> {
+    /// Each later head that the files lead to, in hex, with the bundles that end there.
+    pub(crate) fn reachable(&self) -> Result<HashMap<String, Vec<Vec<u8>>>, Error> {
         let blocks = self.blocks()?;
-        let (mut reached, mut open) = (HashMap::new(), vec![self.ledger.clone()]);
+        let (mut reached, mut open) = (HashMap::<_, Vec<_>>::new(), vec![self.ledger.clone()]);
         while let Some(ledger) = open.pop() {
-            for bundle in blocks.iter().map(|(_, it)| it).chain(&self.final_after(&ledger)?) {
+            let folder = self.alike_folder(&ledger);
+            let alike = if folder.is_dir() { read_all(&folder, |_| true)? } else { Vec::new() };
+            for bundle in
+                blocks.iter().chain(&alike).map(|(_, it)| it).chain(&self.final_after(&ledger)?)
+            {
                 if let Ok(next) = ledger.after(bundle)
                     && next.head() != ledger.head()
-                    && reached.insert(hex::encode(next.head()), bundle.clone()).is_none()
                 {
-                    open.push(next);
+                    let known = reached.entry(hex::encode(next.head())).or_default();
+                    open.extend(known.is_empty().then_some(next));
+                    known.push(bundle.clone());
                 }
             }
         }
         Ok(reached)
+    }
+
+    /// Keeps what is known of a final block for good, and then moves the ledger over it.
+    ///
+    /// # Errors
+    /// As [`Store::accept`].
+    pub fn follow(&mut self, news: &News) -> Result<(), Error> {
+        let News::Alike(bundles) = news else { return self.accept(news.bundle()) };
+        let (next, folder) = (self.ledger.after(news.bundle())?, self.alike_folder(&self.ledger));
+        self.is_in_place()?;
+        lattice_files::make_folder(&folder).map_err(at(&folder))?;
+        for bundle in bundles {
+            files::write(&folder.join(short_hash(bundle)), bundle, Existing::Replace)?;
+        }
+        self.advance(next)
     }
 
     /// Keeps a final block for good, and then moves the ledger over it.
@@ -152,7 +201,7 @@ impl Store {
         for (path, bundle) in self.blocks()? {
             let is_passed =
                 old != new && Ledger::head_before(&bundle) == Some(old) && is_sound(&path, &bundle);
-            if is_passed || named_head(&path) == hex::encode(new) {
+            if is_passed || named(&path).0 == hex::encode(new) {
                 // One that stays does no harm.
                 let _ = fs::remove_file(path);
             }
@@ -174,6 +223,10 @@ impl Store {
         self.path.with_added_extension("final").join(hex::encode(parent.head()))
     }
 
+    fn alike_folder(&self, parent: &Ledger) -> PathBuf {
+        self.final_path(parent).with_added_extension("alike")
+    }
+
     /// Not yet checked. One that is damaged is fetched and written again, like one that is missing.
     fn final_after(&self, parent: &Ledger) -> Result<Option<Vec<u8>>, Error> {
         let path = self.final_path(parent);
@@ -184,16 +237,10 @@ impl Store {
     }
 
     fn blocks(&self) -> Result<Vec<(PathBuf, Vec<u8>)>, Error> {
-        let folder = lattice_files::folder_of(&self.path);
-        let mut blocks = Vec::new();
-        for entry in fs::read_dir(folder).map_err(at(folder))? {
-            let path = entry.map_err(at(folder))?.path();
-            let is_block = path.extension().is_some_and(|extension| extension == BLOCK);
-            if is_block && path.with_extension("").file_stem() == self.path.file_name() {
-                blocks.push((path.clone(), fs::read(&path).map_err(at(&path))?));
-            }
-        }
-        Ok(blocks)
+        read_all(lattice_files::folder_of(&self.path), |path| {
+            path.extension().is_some_and(|extension| extension == BLOCK)
+                && path.with_extension("").file_stem() == self.path.file_name()
+        })
     }
 }
 

@@ -55,8 +55,8 @@ fn a_payments_chain_goes_on_under_its_old_rules_with_its_old_ledger() {
     let (bob, gateway) = (wallet::address(&bob), Gateway::new(&url, "busy", None));
     let mut store = Store::open(&site.path("payments.ledger")).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        for bundle in gateway.news(&store).await.unwrap() {
-            store.accept(&bundle).unwrap();
+        for news in gateway.news(&store).await.unwrap() {
+            store.follow(&news).unwrap();
         }
         let bundle = store.ledger().bundle(vec![store.ledger().sign(&alice, bob, 5)]);
         let head = store.write_down(&bundle).unwrap().unwrap().head();

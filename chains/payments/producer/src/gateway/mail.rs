@@ -19,12 +19,27 @@ pub struct Inbox {
     pub time_ms: u64,
     /// In the order in which the rules get them.
     pub arrivals: Vec<Arrival>,
+    /// The senders of which nothing can be taken now, although some of their messages wait or may wait.
+    pub held_up: BTreeMap<String, Peer>,
+}
+
+/// What the inbox says of one sender.
+#[derive(Deserialize)]
+pub struct Peer {
+    /// Messages that are taken.
+    pub received: u64,
+    /// Those that are known to be sent beyond them.
+    pub waiting: u64,
+    /// Whether more may wait, since the sender's last blocks have expired unread.
+    #[serde(default)]
+    pub uncertain: bool,
 }
 
 #[derive(Deserialize)]
 struct Waiting {
     time_ms: u64,
     messages: Vec<Message>,
+    peers: BTreeMap<String, Peer>,
 }
 
 #[derive(Deserialize)]
@@ -41,14 +56,17 @@ impl Gateway {
     /// If the gateway fails.
     pub async fn inbox(&self, parent: &Tip, wait_ms: u64) -> Result<Inbox, Error> {
         let path = format!("chains/{}/inbox?parent={}&wait_ms={wait_ms}", self.chain, parent.id);
-        let Waiting { time_ms, messages } = self.get(&path).await?.json().await?;
+        let Waiting { time_ms, messages, mut peers } = self.get(&path).await?.json().await?;
+        peers.retain(|name, peer| {
+            (peer.waiting > 0 || peer.uncertain) && messages.iter().all(|it| it.from != *name)
+        });
         let mut senders = Vec::from_iter(messages.chunk_by(|one, next| one.from == next.from));
         while senders.len() > MOST_SENDERS {
             senders.remove(rand::random_range(..senders.len()));
         }
         let taken = senders.into_iter().flat_map(|all| all.iter().take(MOST_FROM_ONE));
         let arrivals = taken.map(|it| (it.from.clone(), borsh::from_slice(&it.payload).ok()));
-        Ok(Inbox { time_ms, arrivals: arrivals.collect() })
+        Ok(Inbox { time_ms, arrivals: arrivals.collect(), held_up: peers })
     }
 
     /// The bundle for a body. If an earlier try has handed that body in, it is the same bundle.
