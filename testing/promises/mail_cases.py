@@ -59,11 +59,11 @@ class Bank:
 
     NAMES, PEOPLE, FUNDS = ("east", "west", "north"), ("ann.key", "bob.key", "cy.key"), 1_000_000
 
-    def __init__(self, net, name, partners):
+    def __init__(self, net, name, partners, *terms, every_ms=200):
         self.net, self.name, self.partners, self.paid = net, name, partners, 0
         funds = [f"--fund={person}={self.FUNDS}" for person in self.PEOPLE]
         head = self.command("init", *funds, "--partners", ",".join(partners))["head"]
-        self.chain = Chain(net, name, ",".join(self.NAMES), "--first-head", head, module="partners.wasm")
+        self.chain = Chain(net, name, ",".join(self.NAMES), "--first-head", head, *terms, module="partners.wasm", every_ms=every_ms)
         self.at = "--chain", name, "--gateway", f"http://{net.host}:{self.chain.gateway.port}"
 
     def command(self, *words, life_s=100):
@@ -102,9 +102,13 @@ def haunt(net, chain, to):
     until("the liars are caught", lambda: net.cli(*submit) and net.ask(net.v[0], "/v1/status")["got"]["disabled"])
 
 
-def open_banks(net):
+def make_people(net):
     for words in [("rules", "--partners", "partners.wasm"), *(("keygen", person) for person in Bank.PEOPLE)]:
         subprocess.run([LATTICE + "-payments", *words], cwd=net.folder, check=True, capture_output=True)
+
+
+def open_banks(net):
+    make_people(net)
     # North does not take West's money, and sends it back.
     return [Bank(net, "east", ["west", "north"]), Bank(net, "west", ["east", "north"]), Bank(net, "north", ["east"])]
 
