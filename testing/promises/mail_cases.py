@@ -63,7 +63,8 @@ class Bank:
         self.net, self.name, self.partners, self.paid = net, name, partners, 0
         funds = [f"--fund={person}={self.FUNDS}" for person in self.PEOPLE]
         head = self.command("init", *funds, "--partners", ",".join(partners))["head"]
-        self.chain = Chain(net, name, ",".join(self.NAMES), "--first-head", head, *terms, module="partners.wasm", every_ms=every_ms)
+        terms = "--first-head", head, *terms
+        self.chain = Chain(net, name, ",".join(self.NAMES), *terms, module="partners.wasm", every_ms=every_ms)
         self.at = "--chain", name, "--gateway", f"http://{net.host}:{self.chain.gateway.port}"
 
     def command(self, *words, life_s=100):
