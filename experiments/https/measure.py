@@ -103,6 +103,7 @@ def found() -> None:
         start(f"validator --config {n}/config.toml")
     for n in VALIDATORS:
         ready(API + n)
+    os.environ["LATTICE_NO_TOKEN"] = "true"
     os.environ["LATTICE_GENESIS"] = "0/genesis.json"
     producer = run("keygen producer.key")
     Path("rules.wat").write_bytes(RULES.read_bytes())

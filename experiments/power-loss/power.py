@@ -50,7 +50,7 @@ def start_gateway(args, nth):
     if not key.exists():
         owners = "--key", args.network / "registrar.key", "--producer", lattice("keygen", key)
         lattice("chain", "register", name, args.rules, *genesis, *owners, "--interval-ms", 100)
-    command = "lattice", "gateway", *genesis, "--chain", name, "--key", key
+    command = "lattice", "gateway", "--no-token", *genesis, "--chain", name, "--key", key
     return subprocess.Popen([*command, "--data", args.data / name, "--listen", f"127.0.0.1:{port}"])
 
 

@@ -153,7 +153,7 @@ class Network:
         home, port = self.folder / name, GATEWAYS + len(self.gateways)
         home.mkdir()
         command = [
-            self.lattice, "gateway", "--genesis", self.genesis, "--chain", chain,
+            self.lattice, "gateway", "--no-token", "--genesis", self.genesis, "--chain", chain,
             "--key", str(self.folder / "producer.key"), "--data", str(home / "data"),
             "--listen", f"{self.host}:{port}",
         ]

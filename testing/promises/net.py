@@ -59,7 +59,7 @@ class Server:
             self.net.add("mend", at=self.name, why=why)
 
     def start(self):
-        env = {**os.environ, **self.net.env, "LD_PRELOAD": str(self.net.folder / "faults.so"), "FAULTS": str(self.home / "faults"), **self.env}
+        env = {**os.environ, "LATTICE_NO_TOKEN": "true", **self.net.env, "LD_PRELOAD": str(self.net.folder / "faults.so"), "FAULTS": str(self.home / "faults"), **self.env}
         with self.lock, open(self.home / "log", "a") as log:
             self.note_exit()
             if not self.process:

@@ -3,6 +3,7 @@
 //! The chunk root follows from the number of validators, and the id from the chunk root. So such a
 //! block may become final as its *twin*: the same bundle on the same parent, or on that parent's twin,
 //! under another id. A team that took its block for lost would send the contents again.
+//! A repeat that was signed with other rules, time or parts is a twin too, within one epoch.
 
 use crate::{
     Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
@@ -16,14 +17,18 @@ const PAUSE: Duration = Duration::from_millis(100);
 const ASKED: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Whether they are the same but for what twins may differ in.
-pub(crate) fn are_alike(one: &Header, other: &Header) -> bool {
-    are_restated(one, &Header { parent: one.parent, chunk_root: one.chunk_root, ..other.clone() })
+/// Whether they are the same bundle on the same parent, and so one block to their producer, whatever
+/// rules, time or parts each was signed with.
+pub(crate) fn are_same(one: &Header, other: &Header) -> bool {
+    (one.parent, one.chunk_root) == (other.parent, other.chunk_root) && are_alike(one, other)
 }
 
-/// Whether they are the same but for their stated time and parts.
-pub(crate) fn are_restated(one: &Header, other: &Header) -> bool {
-    *one == Header { cpu_ms: one.cpu_ms, parts: one.parts, ..other.clone() }
+/// Whether they may be, if they are of different epochs. Only other rules give a bundle another result.
+pub(crate) fn are_alike(one: &Header, other: &Header) -> bool {
+    let input = |it: &Header| (it.number, it.parent_head, it.bundle_bytes);
+    one.chain == other.chain
+        && input(one) == input(other)
+        && (one.rules != other.rules || (one.head, &one.mail) == (other.head, &other.mail))
 }
 
 /// The header that `old` has in the epoch of `validator_set`, on `parent`.
@@ -47,7 +52,10 @@ impl Client {
     /// That one is owed, while the closing may have cut the spreading of the other short.
     pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
         let (winner, header) = (&proof.header, header.clone());
-        if proof.links.is_empty() || *winner == header || !are_alike(&header, winner) {
+        if are_same(&header, winner) {
+            return Ok(*winner != header);
+        }
+        if proof.links.is_empty() || !are_alike(&header, winner) {
             return Ok(false);
         }
         let (bundle, validator_set) =

@@ -38,6 +38,8 @@ pub(super) struct Post {
     pub current: Option<bool>,
     /// What it is, if the look that it waited for has brought no news.
     pub prepared: Option<Draft>,
+    /// Whether its parent has been found, and is not below the final tip.
+    pub is_placed: bool,
 }
 
 impl Post {
@@ -50,7 +52,7 @@ impl Post {
 }
 
 /// A 429 or 503 would promise that the block is not taken.
-fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
+pub(super) fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
     Code::Internal.because(format!(
         "{}, and an earlier post may have brought this block: post it again with parent={parent}",
         why.detail
@@ -73,29 +75,38 @@ impl Gateway {
     /// Must not be cancelled: the disk and the ledger change together.
     pub(super) async fn accept(self: &Arc<Self>, mut post: Post) -> Result<BlockStatus, Problem> {
         match self.decide_surely(&mut post).await {
-            Err(problem) if problem.code.is_passing() => self.unless_queued(problem, post).await,
+            Err(problem) if problem.code.is_passing() => self.unless_taken(problem, post).await,
             answer => answer,
         }
     }
 
     /// The answer to a post that is turned away before its bundle is looked at.
     pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
-        match self.ledger.borrow().queued_children(parent).first() {
-            Some(child) if problem.code.is_passing() => in_doubt(&problem, child.parent),
+        let ledger = self.ledger.borrow();
+        let has_child =
+            |&id: &BlockId| !ledger.taken_children(id).is_empty() || ledger.may_lack_child_of(id);
+        match parent.filter(has_child) {
+            Some(parent) if problem.code.is_passing() => in_doubt(&problem, parent),
             _ => problem,
         }
     }
 
-    /// A queued block goes on whatever keeps new ones out, so its repeat is never called untaken.
-    async fn unless_queued(&self, problem: Problem, post: Post) -> Result<BlockStatus, Problem> {
-        let children = self.ledger.borrow().queued_children(post.parent);
-        if children.is_empty() {
-            return Err(problem);
-        }
+    /// A queued or final block stays whatever keeps new ones out, so its repeat is never called untaken.
+    async fn unless_taken(&self, problem: Problem, post: Post) -> Result<BlockStatus, Problem> {
+        let Some(parent) = post.parent else { return Err(problem) };
+        let (children, may_lack_child) = {
+            let ledger = self.ledger.borrow();
+            (ledger.taken_children(parent), ledger.may_lack_child_of(parent))
+        };
         let validator_set = self.client.validator_set().clone();
+        let is_placed = post.is_placed;
         let is_same = move |header: &Header| post.repeats(&validator_set, header);
         let Some(child) = blocking(move || children.into_iter().find(is_same)).await else {
-            return Err(problem);
+            return Err(if may_lack_child && !is_placed {
+                in_doubt(&problem, parent)
+            } else {
+                problem
+            });
         };
         let header = child.clone();
         let is_kept = self.on_disk(move |disk| disk.confirm(&header)).await.is_ok();
@@ -118,10 +129,10 @@ impl Gateway {
             let _ = self.confirm(post.arrived).await;
         }
         let is_current = self.ledger.borrow().freshness.is_current_for(post.arrived);
-        match self.decide(post.clone()).await {
+        match self.decide(post).await {
             Err(refusal) if !is_current && BY_TERMS.contains(&refusal.code) => {
                 self.confirm(post.arrived).await?;
-                self.decide(post.clone()).await
+                self.decide(post).await
             }
             answer => answer,
         }
@@ -144,7 +155,7 @@ impl Gateway {
         self.draft(&terms, parent, post.clone()).await.ok()
     }
 
-    async fn decide(self: &Arc<Self>, post: Post) -> Result<BlockStatus, Problem> {
+    async fn decide(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
         self.terms().await?;
         self.until(DOUBT_TIME, Ledger::is_settled).await;
         let _writing = tokio::select! {
@@ -158,6 +169,8 @@ impl Gateway {
             (ledger.terms.clone()?, ledger.freshness.is_sure())
         };
         let parent = self.parent(&terms, post.parent).await?;
+        post.is_placed = parent.number >= self.ledger.borrow().final_number();
+        let post = post.clone();
         // A rival's child may have the next number. Until that is final, the parent may still win.
         let is_in_the_way =
             |next: &BlockStatus| next.parent == parent.id || next.stage == Stage::Final;

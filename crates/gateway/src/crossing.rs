@@ -142,9 +142,10 @@ impl Gateway {
     /// The final twin of a block that another gateway, or a lost disk, has taken across. An error
     /// claims nothing, where "it has lost" could make a team pay twice.
     pub(super) async fn final_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
-        let may_have_one = self.client.validator_set().epoch() > 1
-            && block.chain == self.chain
-            && (block.stage < Stage::Included || block.stage == Stage::Expired)
+        let may_have_crossed =
+            self.client.validator_set().epoch() > 1 && block.stage < Stage::Included;
+        let may_have_one = block.chain == self.chain
+            && (may_have_crossed || block.stage == Stage::Expired)
             && block.number > 0;
         let (is_due, is_own) = {
             let ledger = self.ledger.borrow();

@@ -153,6 +153,26 @@ impl Ledger {
         queued.filter(|header| Some(header.parent) == parent).cloned().collect()
     }
 
+    fn final_child(&self, parent: BlockId) -> Option<&Header> {
+        let chain = &self.terms.as_ref().ok()?.name;
+        let finals = self.proofs.iter().filter(|proof| proof.ruling.kind == RulingKind::Final);
+        finals.map(|proof| &proof.header).find(|it| it.parent == parent && it.chain == *chain)
+    }
+
+    /// The children that are known to be final, or are queued.
+    pub fn taken_children(&self, parent: BlockId) -> Vec<Header> {
+        let queued = self.queued_children(Some(parent));
+        self.final_child(parent).cloned().into_iter().chain(queued).collect()
+    }
+
+    /// Whether `parent` may lie below the final tip, with a child that is not known here.
+    pub fn may_lack_child_of(&self, parent: BlockId) -> bool {
+        let is_below = |tip: Tip| {
+            tip.id != parent && self.status(parent).map_or(0, |it| it.number) < tip.number
+        };
+        self.finalized.is_some_and(is_below) && self.final_child(parent).is_none()
+    }
+
     /// Whether the block has come so far, or has left the queue.
     pub fn has_reached(&self, id: BlockId, stage: Stage) -> bool {
         let own = self.alive(id).map_or(Stage::Received, |block| block.stage);

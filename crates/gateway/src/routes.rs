@@ -2,14 +2,14 @@
 
 use super::{
     Gateway,
-    accept::Post,
+    accept::{Post, in_doubt},
     crossing::{Newest, as_asked},
 };
 use axum::{
     Extension, Json, Router,
     body::Body,
     extract::{Request, State},
-    http::{Method, StatusCode, header},
+    http::{StatusCode, header},
     middleware::{self, Next},
     response::Response,
     routing::post,
@@ -76,11 +76,13 @@ async fn guard(
         _ if ["/healthz", "/readyz"].contains(&request.uri().path()) => {}
         // These hashes are compared in constant time.
         Some(token) if shown != Some(token) => {
-            return Err(Code::Unauthorized.because("this gateway needs its bearer token"));
+            return Err(Code::Unauthorized.because("this gateway needs its bearer token, by default the file `token` in its data directory"));
         }
-        // Any web page can make a browser post to loopback.
-        None if request.method() == Method::POST && headers.contains_key(header::ORIGIN) => {
-            return Err(Code::Unauthorized.because("a browser may post only with a token"));
+        // Any web page can make a browser call loopback.
+        None if headers.contains_key(header::ORIGIN) => {
+            return Err(
+                Code::Unauthorized.because("a browser may call only a gateway that has a token")
+            );
         }
         _ => {}
     }
@@ -160,6 +162,7 @@ async fn post_block(
             arrived,
             current: options.current,
             prepared: None,
+            is_placed: false,
         },
         gateway.clone(),
     );
@@ -183,7 +186,11 @@ async fn post_block(
         status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
     }
     if status.stage == Stage::Expired {
-        return Err(Code::Expired.because(status.reason.unwrap_or_default()));
+        let twin = gateway.newest().final_twin(&status).await.map_err(|why| {
+            if why.code.is_passing() { in_doubt(&why, status.parent) } else { why }
+        })?;
+        let twin = twin.ok_or_else(|| Code::Expired.because(status.reason.unwrap_or_default()))?;
+        status = as_asked(BlockStatus::ruled(&twin), status.replaces.unwrap_or(status.id));
     }
     if status.stage > Stage::Expired {
         let code = if status.stage.is_dead() { Code::BlockFailed } else { Code::Dropped };

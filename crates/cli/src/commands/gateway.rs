@@ -2,7 +2,11 @@ use crate::{network, secrets};
 use anyhow::{Context, ensure};
 use lattice_http::server::{Door, TlsFiles};
 use lattice_protocol::ChainName;
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    env::VarError,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 use tokio::net::TcpListener;
 
 /// Serve a chain's team: take bundles over plain HTTP, sign them, and see them to finality
@@ -31,12 +35,16 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     tls: crate::tls::Options,
-    /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead
-    // A token keeps strangers from having blocks signed. It is off because the default address is
-    // loopback. Turn it on for any other address, or if others can log in to the machine. Nothing
-    // was measured, and no journal entry covers it.
+    /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead.
+    /// By default it is `token` in the data directory, which the first start makes
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Unless a token is given, sign for anybody who can connect. Only on loopback, and never behind a proxy
+    // It spares callers a header. It is off because any user of the machine, and anybody behind a proxy
+    // on it, could have blocks signed. Turn it on for throwaway keys. See
+    // `journal/bug-1240-gateway-signs-for-anybody.md`.
+    #[arg(long, env = "LATTICE_NO_TOKEN")]
+    no_token: bool,
     /// Sign the block with this number, if it is the next, although another may be stored in its place
     // It ends a wait for silent validators, which no timer ends. It is off because the new block may
     // be the sibling of a stored one, and only one of them can be final. Turn it on for one start,
@@ -56,16 +64,33 @@ pub struct Args {
 /// thread, so with one for each core, readers made a gateway grow by hundreds of megabytes.
 const MOST_THREADS: usize = 4;
 
+fn token(args: &Args) -> anyhow::Result<Option<String>> {
+    let token = match (&args.token_file, std::env::var("LATTICE_GATEWAY_TOKEN")) {
+        (Some(path), _) => network::read_text(path)?,
+        (None, Err(VarError::NotPresent)) if args.no_token => return Ok(None),
+        (None, Err(VarError::NotPresent)) => own_token(&args.data)?,
+        (None, given) => given.ok().context("LATTICE_GATEWAY_TOKEN is not text")?,
+    };
+    ensure!(!token.trim().is_empty(), "the token is empty");
+    Ok(Some(token.trim().into()))
+}
+
+fn own_token(data: &Path) -> anyhow::Result<String> {
+    let path = data.join("token");
+    if !path.exists() {
+        let token = format!("{:032x}\n", rand::random::<u128>());
+        lattice_files::make_folder(data)
+            .and_then(|()| lattice_files::create(&path, token.as_bytes(), lattice_files::PRIVATE))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    network::read_text(&path)
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
-    let token = match &args.token_file {
-        Some(path) => Some(network::read_text(path)?),
-        None => std::env::var("LATTICE_GATEWAY_TOKEN").ok(),
-    };
-    let token = token.map(|token| token.trim().to_owned());
-    ensure!(token.as_deref() != Some(""), "the token is empty");
     let (validator_set, producer) =
         (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
+    let token = token(&args)?;
     let tls = args.tls.files()?.map(TlsFiles::watch).transpose()?;
     let config = lattice_gateway::Config {
         validator_set,

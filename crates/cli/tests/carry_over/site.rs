@@ -84,6 +84,7 @@ impl Site {
             "rogue" => self.old.join("lattice-rogue"),
             _ => env!("CARGO_BIN_EXE_lattice").into(),
         });
+        command.env("LATTICE_NO_TOKEN", "true");
         command.args(words).current_dir(self.folder.path()).stdin(Stdio::null());
         command
     }

@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 
 pub fn lattice() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lattice"));
-    command.stdin(Stdio::null());
+    command.stdin(Stdio::null()).env("LATTICE_NO_TOKEN", "true");
     command
 }
 

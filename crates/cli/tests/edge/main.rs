@@ -8,6 +8,8 @@ mod event_source;
 mod https;
 mod metrics;
 mod public_reads;
+mod repeats;
+mod tokens;
 mod unread_log;
 
 use common::{Network, Running, lattice};
@@ -22,6 +24,14 @@ fn http() -> Client {
 
 /// Starts a gateway of the network's chain.
 fn gateway(network: &Network, address: SocketAddr, options: &[&str]) -> Running {
+    Running(gateway_command(network, address, options).spawn().unwrap())
+}
+
+fn gateway_command(
+    network: &Network,
+    address: SocketAddr,
+    options: &[&str],
+) -> std::process::Command {
     let folder = network.dir.path();
     keyfile::write(&folder.join("toy.key"), &Seed([1; 32]), None).unwrap();
     let mut command = lattice();
@@ -29,5 +39,12 @@ fn gateway(network: &Network, address: SocketAddr, options: &[&str]) -> Running 
     command.args(["--data=gateway", &format!("--listen={address}")]).args(options);
     command.env("LATTICE_CA_FILE", "authority.pem");
     let log = File::create(folder.join("gateway.log")).unwrap();
-    Running(command.current_dir(folder).stderr(log).spawn().unwrap())
+    command.current_dir(folder).stderr(log);
+    command
+}
+
+fn wait_ready(address: SocketAddr) {
+    common::eventually("the gateway is ready", || {
+        http().get(format!("http://{address}/readyz")).send().ok()?.error_for_status().ok()
+    });
 }

@@ -134,10 +134,10 @@ pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Unde
         return Some(Ok(proof));
     } else if header.extends(&winner.tip()) {
         return None;
-    } else if crate::twins::are_restated(winner, header) {
+    } else if crate::twins::are_same(winner, header) {
         // A refusal would have its producer send the contents again.
         Undelivered::Undetermined(format!(
-            "the same bundle is final as {id}, with another time or parts"
+            "the same bundle is final as {id}, with other rules, time or parts"
         ))
     } else if winner.has_body_of(header) {
         Undelivered::Undetermined(format!("the same body is final as {id}, with another envelope"))
@@ -163,6 +163,12 @@ fn a_block_is_not_refused_for_being_final_with_another_stated_time() {
     let end = |header| against_final(&header, proof.clone()).unwrap().unwrap_err();
     let restated = Header { cpu_ms: Some(5), ..proof.header.clone() };
     let rival = Header { bundle_bytes: restated.bundle_bytes + 1, ..restated.clone() };
+    // Bug 1012.
+    let (rules, head) = (restated.chunk_root, lattice_protocol::Head::ZERO);
+    let upgraded = Header { rules, head, ..proof.header.clone() };
+    let other_bundle = Header { chunk_root: restated.rules, ..upgraded.clone() };
+    assert!(matches!(end(upgraded), Undelivered::Undetermined(_)));
+    assert!(matches!(end(other_bundle), Undelivered::Refused(_)));
     assert!(matches!(end(restated), Undelivered::Undetermined(_)));
     assert!(matches!(end(rival), Undelivered::Refused(_)));
 }

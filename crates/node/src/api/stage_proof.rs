@@ -46,7 +46,13 @@ impl Api {
         if let Some(proof) = self.predecessor.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
         }
-        let known = self.known(id, Stage::Included, wait).await?;
+        let known = match self.known(id, Stage::Included, wait).await {
+            Ok(known) => known,
+            Err(absent) => {
+                let proof = self.predecessor.ruling(id, absent).await?;
+                return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
+            }
+        };
         let header = known.header.body.clone();
         let ruled = |Known { place, proof, .. }| {
             let proof =

@@ -89,6 +89,7 @@ fn launch(
         None => vec![
             text(&std::env::current_exe().context("cannot find this program")?),
             "gateway".into(),
+            "--no-token".into(),
             format!("--genesis={}", text(&genesis)),
             format!("--chain={chain}"),
             format!("--key={}", text(&key)),

@@ -136,6 +136,10 @@ impl<'a> Team<'a> {
                 site.write(&file, proof);
                 site.run(&format!("new verify {FIRST} --block {now} {file}"));
             }
+            // Bug 1017.
+            let stage = site.json(&format!("{validator}/v1/blocks/{now}/stage"));
+            let stage: lattice_protocol::StageProof = serde_json::from_value(stage).unwrap();
+            assert_eq!(stage.ending().unwrap().ruling.block.to_string(), *now);
             let short = site.json(&format!("{validator}/v1/blocks/{now}/proof?since=3"));
             assert!(short["links"].is_null(), "{short}");
             site.write(&file, short);

@@ -1,0 +1,34 @@
+//! Whom a gateway serves.
+
+use crate::{
+    common::{Network, Running, free_address},
+    gateway, gateway_command, http, wait_ready,
+};
+
+#[test]
+fn by_default_a_gateway_signs_only_with_the_token_of_its_first_start() {
+    let (network, address) = (Network::found(), free_address());
+    let _validators = network.start_all();
+    let (mut command, mut first) = (gateway_command(&network, address, &[]), None);
+    for _ in 0..2 {
+        let _gateway = Running(command.env_remove("LATTICE_NO_TOKEN").spawn().unwrap());
+        wait_ready(address);
+        let blocks = format!("http://{address}/v1/chains/toy/blocks?wait=final");
+        let post = || http().post(&blocks).body(vec![0; 9]);
+        assert_eq!(post().send().unwrap().status(), 401);
+        assert_eq!(http().get(format!("http://{address}/v1/status")).send().unwrap().status(), 401);
+        let file = network.dir.path().join("gateway/token");
+        let token = first.get_or_insert_with(|| std::fs::read_to_string(file).unwrap());
+        assert_eq!(post().bearer_auth(token.trim()).send().unwrap().status(), 200);
+    }
+}
+
+#[test]
+fn no_other_origin_reads_a_gateway_without_a_token() {
+    let (network, address) = (Network::found(), free_address());
+    let _running = (network.start_all(), gateway(&network, address, &[]));
+    wait_ready(address);
+    let read = || http().get(format!("http://{address}/v1/status"));
+    assert_eq!(read().send().unwrap().status(), 200);
+    assert_eq!(read().header("origin", "https://page.example").send().unwrap().status(), 401);
+}
