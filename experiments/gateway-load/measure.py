@@ -107,8 +107,8 @@ class Site:
     def gateway(self) -> tuple[int, int]:
         with socket.create_server(("127.0.0.1", 0)) as free:
             port = free.getsockname()[1]
-        places = "--data", f"data-{port}", "--listen", f"127.0.0.1:{port}"
-        pid = self.start("gateway", "--no-token", "--genesis", "net/genesis.json", "--chain", "a", "--key", "producer.key", *places)
+        places = "--no-token", "--data", f"data-{port}", "--listen", f"127.0.0.1:{port}"
+        pid = self.start("gateway", "--genesis", "net/genesis.json", "--chain", "a", "--key", "producer.key", *places)
         insist(port, "/healthz")
         return pid, port
 
