@@ -8,7 +8,7 @@
 //! never included, so those must be posted again. It finds a final twin only while that bundle and
 //! the old header are kept.
 
-use super::{DiskError, Error, Gateway, archive::or_network, founding};
+use super::{DiskError, Error, Gateway, archive::or_network, founding, leftovers};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -35,7 +35,7 @@ const TWINS: &str = "twins.json";
 pub(super) struct Epoch {
     folder: PathBuf,
     /// From the ids that blocks had in earlier epochs to those that they have here.
-    twins: BTreeMap<BlockId, BlockId>,
+    pub twins: BTreeMap<BlockId, BlockId>,
     next: watch::Sender<Option<Arc<Gateway>>>,
 }
 
@@ -49,6 +49,20 @@ impl Epoch {
         let twins = twins.map_err(|error| DiskError::Io(path, error))?;
         Ok(Self { folder: folder.into(), twins, next: watch::Sender::default() })
     }
+
+    /// The text of the file of twins, once those of `crossing` have joined them.
+    fn twins_after(&self, crossing: &Crossing) -> String {
+        let mut twins = self.twins.clone();
+        twins.values_mut().for_each(|id| *id = *crossing.twins.get(id).unwrap_or(id));
+        twins.extend(&crossing.twins);
+        serde_json::json!(twins).to_string()
+    }
+
+    pub fn record_twins(&self, crossing: &Crossing) -> Result<(), DiskError> {
+        let (path, text) = (self.folder.join(TWINS), self.twins_after(crossing));
+        let written = lattice_files::replace(&path, text.as_bytes(), lattice_files::PRIVATE);
+        written.map_err(|error| DiskError::Io(path, error))
+    }
 }
 
 /// The folder of the newest epoch that `data` has been used in, and that epoch. It may be before or
@@ -57,10 +71,7 @@ pub(super) fn locate(
     data: &Path,
     given: &Arc<ValidatorSet>,
 ) -> Result<(PathBuf, Arc<ValidatorSet>), DiskError> {
-    let entries = fs::read_dir(data).into_iter().flatten().flatten();
-    let epoch = |name: &str| name.strip_prefix("epoch-")?.parse::<u32>().ok();
-    let newest = entries.filter_map(|it| Some((epoch(it.file_name().to_str()?)?, it.path()))).max();
-    let Some((_, folder)) = newest else {
+    let Some((_, folder)) = leftovers::epoch_folders(data)?.into_iter().max() else {
         let owner = fs::read_to_string(data.join("owner")).unwrap_or_default();
         let hash = owner.split(' ').nth(1).and_then(|hash| hash.parse().ok());
         let mut earlier = std::iter::successors(Some(given.clone()), |it| it.predecessor());
@@ -93,31 +104,39 @@ impl Gateway {
         let (headers, dead) = self.change(|ledger| ledger.stop());
         let crossing_over = headers.clone();
         self.on_disk(move |disk| disk.archive_all_but(&crossing_over)).await?;
-        let mut queue = Vec::new();
+        let (new, chain) = (crossing.client.validator_set().clone(), self.chain.clone());
+        let all = leftovers::list(data, &new, &chain).await?;
+        let (own, mut drafts) = (self.client.validator_set().epoch(), Vec::new());
+        for file in &all {
+            if !file.is_at_home(&self.epoch.folder, own) && !file.ended_before(own, &dead) {
+                drafts.push(file.load().await?);
+            }
+        }
         for header in headers {
             let id = header.id();
             match self.on_disk(move |disk| disk.load(&header)).await {
-                Ok(draft) => queue.push(crossing.sign_again(&self.key, draft).await),
+                Ok(draft) => drafts.push(draft),
                 // It has become final meanwhile.
                 Err(_) if self.ledger.borrow().queued(id).is_none() => {}
                 Err(error) => return Err(error.into()),
             }
         }
-        let mut twins = self.epoch.twins.clone();
-        twins.values_mut().for_each(|id| *id = *crossing.twins.get(id).unwrap_or(id));
-        twins.extend(&crossing.twins);
-        let (new, chain) = (crossing.client.validator_set().clone(), self.chain.clone());
+        drafts.sort_by_key(|draft| draft.header.body.number);
+        let mut queue = Vec::new();
+        for draft in drafts {
+            queue.push(crossing.sign_again(&self.key, draft).await);
+        }
         let (epoch, blocks) = (new.epoch(), queue.len());
-        let (folder, old) = (data.join(format!("epoch-{epoch}")), self.epoch.folder.clone());
+        let folder = data.join(format!("epoch-{epoch}"));
         let files = [
             (GENESIS, new.genesis().without_records().to_json()),
-            (TWINS, serde_json::json!(twins).to_string()),
+            (TWINS, self.epoch.twins_after(crossing)),
         ];
         let write = move || {
             // An attempt that was cut short may have written blocks that have ended since.
             _ = fs::remove_dir_all(folder.with_added_extension(lattice_files::UNFINISHED));
             founding::found_with(&folder, new, &chain, (&queue, &dead), &files)?;
-            _ = fs::remove_dir_all(old.join("queue"));
+            all.iter().for_each(leftovers::Queued::remove);
             Ok::<_, DiskError>(folder)
         };
         let folder = blocking(write).await?;

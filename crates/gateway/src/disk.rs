@@ -9,7 +9,7 @@
 //! | `final` | the newest block that was seen final, and a copy of `owner` |
 
 use crate::archive::Archive;
-use lattice_client::{Draft, describes};
+use lattice_client::Draft;
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
     BlockId, ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
@@ -48,6 +48,8 @@ pub enum DiskError {
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
     Damaged(PathBuf),
+    #[error("{0} was signed for another epoch or network")]
+    OtherEpoch(PathBuf),
     #[error("{0}, and the next start may find the block all the same")]
     NotUndone(Box<DiskError>),
 }
@@ -113,7 +115,11 @@ impl Disk {
             .map(|it| it.tip);
         *disk.final_number.lock() = found.finalized.map_or(0, |tip| tip.number);
         for path in disk.list("queue")? {
-            let header = disk.read(&path)?.header.body;
+            let header = match disk.read(&path) {
+                // It is among the leftovers.
+                Err(DiskError::OtherEpoch(_)) => continue,
+                draft => draft?.header.body,
+            };
             match found.dead.iter().find(|dead| dead.header == header).map(|dead| dead.stage) {
                 None => found.queue.push(header),
                 Some(Stage::Dropped) => found.once_dropped.push(header),
@@ -232,6 +238,8 @@ impl Disk {
         match self.read(path) {
             // The archive then gets it from the validators.
             Err(DiskError::Damaged(_)) => Ok(()),
+            // It crosses with the leftovers, or stays.
+            Err(DiskError::OtherEpoch(_)) => Ok(()),
             Err(DiskError::Io(_, error)) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             draft => draft.and_then(|it| archive.put_block(&it.header.body, &it.bundle)),
         }
@@ -277,20 +285,25 @@ impl Disk {
     }
 
     fn read(&self, path: &Path) -> Result<Draft, DiskError> {
-        let parts: Option<(SignedHeader, bytes::Bytes, Option<u64>)> =
-            unsealed(&fs::read(path).map_err(at(path))?).and_then(|bytes| decode(bytes).ok());
-        let whole = parts.filter(|(header, bundle, _)| {
-            header.check(&self.validator_set).is_ok()
-                && describes(&self.validator_set, &header.body, bundle)
-        });
-        let (header, bundle, chain_updates) =
-            whole.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
-        Ok(Draft { header, bundle, chain_updates, key: None })
+        let draft = read_queued(path)?;
+        if draft.header.check(&self.validator_set).is_err() {
+            return Err(DiskError::OtherEpoch(path.to_owned()));
+        }
+        Ok(draft)
     }
 }
 
+/// The checksum alone tells damage, since all else about a block depends on its epoch.
+pub(super) fn read_queued(path: &Path) -> Result<Draft, DiskError> {
+    let parts: Option<(SignedHeader, bytes::Bytes, Option<u64>)> =
+        unsealed(&fs::read(path).map_err(at(path))?).and_then(|bytes| decode(bytes).ok());
+    let (header, bundle, chain_updates) =
+        parts.ok_or_else(|| DiskError::Damaged(path.to_owned()))?;
+    Ok(Draft { header, bundle, chain_updates, key: None })
+}
+
 /// Other programs leave files of their own in any folder.
-fn is_a_blocks_name(path: &Path) -> bool {
+pub(super) fn is_a_blocks_name(path: &Path) -> bool {
     let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
     parts.is_some_and(|(number, id)| number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok())
 }

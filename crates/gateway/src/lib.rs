@@ -14,6 +14,7 @@ mod founding;
 mod freshness;
 mod health;
 mod ledger;
+mod leftovers;
 mod mail;
 mod metrics;
 mod parents;
@@ -139,8 +140,12 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
         Ordering::Greater => (Client::new(found), None),
     };
     let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
-    let folders = (folder, archive.transpose()?);
-    let gateway = open(client, chain, SigningKey::new(&producer), folders, None).await?;
+    let (folders, key) = ((folder, archive.transpose()?), SigningKey::new(&producer));
+    let given = match given {
+        None => leftovers::take_up(&client, &chain, &key, &data, &folders.0).await?,
+        later => later,
+    };
+    let gateway = open(client, chain, key, folders, None).await?;
     gateway.open_office(&data, senders).await?;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");
@@ -221,6 +226,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},
         never = gateway.fill_archive() => match never {},
+        never = gateway.mend_archive() => match never {},
         never = gateway.log_outages() => match never {},
         never = gateway.log_bars() => match never {},
         error = gateway.watch_folder() => error,

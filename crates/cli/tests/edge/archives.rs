@@ -218,7 +218,7 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
 
     drop(second);
     wait_until_archived(whole, 5.0, 0.0);
-    let folders = ["whole/blocks", "whole/final", "holed"].map(|name| team.path(name));
+    let folders = ["whole", "holed/import"].map(|name| team.path(name));
     assert!(Command::new("cp").arg("-r").args(folders).status().unwrap().success());
     let _holed = team.gateway(holed, Some("holed"));
     wait_until_archived(holed, 5.0, 0.0);

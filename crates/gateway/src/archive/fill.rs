@@ -72,12 +72,12 @@ impl Filler<'_> {
         }
     }
 
-    /// Whether the block after these is kept, if there is one, and none of them is still in the queue.
+    /// Whether the block after these is kept, and none of them is still in the queue. There is such
+    /// a block whatever the ledger knows, since a tip's proof never expires.
     fn may_settle(&self, expired: Range<u64>) -> bool {
         let ledger = self.gateway.ledger.borrow();
         ledger.alive.range(expired.clone()).next().is_none()
-            && (expired.end > ledger.final_number()
-                || self.archive.numbers.lock().done.contains(&expired.end))
+            && self.archive.numbers.lock().done.contains(&expired.end)
     }
 
     /// Proofs expire in order, and each denial takes a third of the validators. So it bisects.

@@ -7,11 +7,12 @@
 //! | `final/THOUSANDS/NUMBER.json` | the finality proof. It is written after the block's file |
 //! | `final/THOUSANDS/NUMBER.alone.json` | the proof of a block whose bundle had expired |
 //! | `final/THOUSANDS/NUMBER.implied` | nothing. The proof had expired, but the block is here, and its child names it |
+//! | `import` | another archive, or a link to one, that the operator has put there. It is only read |
 //!
-//! No file changes its meaning, and each is verified when it is read. So archives are merged by
-//! copying one over the other.
+//! No file changes its meaning, and each is verified when it is read.
 
 mod fill;
+mod mend;
 mod reads;
 
 pub(crate) use reads::or_network;
@@ -50,6 +51,7 @@ struct Numbers {
     done: RangeSet<u64>,
     /// Those among them whose bundles neither the archive nor the validators have.
     lost: RangeSet<u64>,
+    is_listed: bool,
 }
 
 /// A final block. Without a proof of its own, a descendant's has shown that.
@@ -131,12 +133,12 @@ impl Archive {
             all.lost.remove(range.clone());
             all.done.insert(range);
         }
-        Ok(all)
+        Ok(Numbers { is_listed: true, ..all })
     }
 
     /// How many blocks up to `newest` are yet to be fetched, and how many never can be.
     pub fn lacks(&self, newest: u64) -> [u64; 2] {
-        let Numbers { done, lost } = &*self.numbers.lock();
+        let Numbers { done, lost, .. } = &*self.numbers.lock();
         let behind = done.gaps(&(1..newest + 1)).map(|gap| gap.end - gap.start).sum();
         [behind, lost.iter().map(|range| range.end - range.start).sum()]
     }

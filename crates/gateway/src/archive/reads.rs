@@ -10,7 +10,6 @@ use lattice_client::{blocking, describes};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet};
 use std::{
-    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -37,7 +36,11 @@ impl Archive {
         Ok(header.filter(|header| header.id() == id).zip(Some(file)))
     }
 
-    fn proof(&self, network: &ValidatorSet, number: u64) -> Result<Option<Proof>, DiskError> {
+    pub(super) fn proof(
+        &self,
+        network: &ValidatorSet,
+        number: u64,
+    ) -> Result<Option<Proof>, DiskError> {
         let holds = |it: &Proof| {
             (&it.header.chain, it.header.number) == (&self.chain, number)
                 && it.verify(network).is_ok()
@@ -101,11 +104,9 @@ impl Archive {
         id: BlockId,
     ) -> Result<Option<Bytes>, DiskError> {
         let Some((header, mut file)) = self.block(id)? else { return Ok(None) };
-        let (mut bundle, mut sizes) = (Vec::new(), BTreeSet::new());
+        let mut bundle = Vec::new();
         file.read_to_end(&mut bundle).map_err(at(&self.block_path(id)))?;
-        // `describes` goes back only a few epochs.
-        let mut epochs = network.ancestry().filter(|it| sizes.insert(it.thresholds().size()));
-        if epochs.any(|epoch| describes(epoch, &header, &bundle)) {
+        if describes(network, &header, &bundle) {
             return Ok(Some(bundle.into()));
         }
         self.fetch_again(header.number, &self.block_path(id));

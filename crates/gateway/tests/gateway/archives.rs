@@ -3,11 +3,18 @@
 use crate::stand_in::{Gateway, Validators, no, until};
 use axum::{Json, response::IntoResponse};
 use lattice_client::{Client, Code};
-use lattice_http::history::{FinalBlock, HistoryPage};
+use lattice_http::{
+    history::{FinalBlock, HistoryPage},
+    wire::BlockStatus,
+};
 use lattice_protocol::{Entry, Header, Proof};
 use lattice_relay::testing::chain;
 use serde_json::{Value, json};
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use tempfile::{TempDir, tempdir};
 
 const HISTORY: &str = "/v1/chains/chain-0/history?bundles=true";
@@ -144,4 +151,80 @@ async fn the_library_takes_no_page_with_a_gap_a_forgery_or_a_false_end() {
             assert_eq!(client.history(&chain(0), 0, 2).await.unwrap(), proofs[..2]);
         }
     }
+}
+
+fn block_file(archive: &Path, proof: &Proof) -> PathBuf {
+    let id = proof.ruling.block.to_string();
+    archive.join("blocks").join(&id[..3]).join(&id)
+}
+
+/// Writes an archive of the three blocks, with these bytes for their bundles.
+fn write_archive(archive: &Path, proofs: &[Proof], bundles: [&str; 3]) {
+    for (proof, bundle) in proofs.iter().zip(bundles) {
+        let block = (block_file(archive, proof), format!("{}\n{bundle}", json!(proof.header)));
+        let name = format!("final/0/{}.json", proof.header.number);
+        for (path, text) in [block, (archive.join(name), json!(proof).to_string())] {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+    }
+}
+
+async fn expect_all_bundles(gateway: &Gateway) {
+    settles_with(gateway, 0).await;
+    let (blocks, end) = follow(gateway, json!(0)).await;
+    let bundles = Vec::from_iter(blocks.iter().map(|it| &it["bundle"]));
+    assert_eq!((json!(bundles), end), (json!(["61", "62", "63"]), 200));
+}
+
+/// Starts on an archive whose first block is damaged, and reads nothing until that is mended.
+async fn expect_mending(validators: &Validators, archive: &Path, proofs: &[Proof]) {
+    write_archive(archive, proofs, ["#", "b", "c"]);
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, Some(archive.into())).await;
+    let first = block_file(archive, &proofs[0]);
+    until(async || fs::read(&first).ok().filter(|it| it.ends_with(b"\na"))).await;
+    expect_all_bundles(&gateway).await;
+}
+
+/// Bug 1004.
+#[tokio::test]
+async fn an_import_mends_damage_and_brings_none() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs[2..]);
+    write_archive(&archive.path().join("import"), &proofs, ["a", "#", "c"]);
+    fs::write(archive.path().join("import/final/0/2.json"), "#").unwrap();
+    expect_mending(&validators, archive.path(), &proofs).await;
+    let proof = fs::read(archive.path().join("final/0/2.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Proof>(&proof).unwrap(), proofs[1]);
+}
+
+/// Bug 1200.
+#[tokio::test]
+async fn damage_that_nobody_reads_is_mended_while_validators_have_the_bundle() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs);
+    let first = proofs[0].clone();
+    validators.script(move |_, path| match path {
+        ["blocks", _] => Some(Json(BlockStatus::ruled(&first)).into_response()),
+        ["blocks", _, "bundle"] => Some("a".into_response()),
+        ["blocks", _, "ruling"] | [_, _, "final", "1"] => Some(Json(&first).into_response()),
+        _ => None,
+    });
+    expect_mending(&validators, archive.path(), &proofs).await;
+}
+
+/// Bug 1014.
+#[tokio::test]
+async fn blocks_are_not_given_up_before_the_tip_is_known() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    write_archive(archive.path(), &proofs, ["a", "b", "c"]);
+    fs::remove_dir_all(archive.path().join("final")).unwrap();
+    keep_only(&validators, &proofs[..2]);
+    validators
+        .script(|_, path| no(Code::Expired).filter(|_| matches!(path, [_, _, "final", "1" | "2"])));
+    let folder = Some(archive.path().into());
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    keep_only(&validators, &proofs[2..]);
+    expect_all_bundles(&gateway).await;
 }

@@ -1,5 +1,6 @@
 //! `docs/changing-validators.md`, followed with real processes while a chain makes blocks.
 
+mod backups;
 mod retirement;
 mod team;
 

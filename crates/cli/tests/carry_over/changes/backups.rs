@@ -1,0 +1,139 @@
+//! A gateway's queue through changes of the validators that its folder has not seen.
+
+use super::{join, network, newcomer, team::post};
+use crate::{
+    common::{Running, eventually, free_address},
+    site::Site,
+};
+use std::{fs, net::SocketAddr, process::Command};
+
+struct Shop<'a> {
+    site: &'a Site,
+    at: SocketAddr,
+    /// The blocks that got 200.
+    ids: Vec<String>,
+}
+
+impl<'a> Shop<'a> {
+    fn new(site: &'a Site) -> Self {
+        newcomer(site, "4");
+        Self { site, at: free_address(), ids: Vec::new() }
+    }
+
+    fn start(&self, genesis: &str) -> Running {
+        let rest = "--chain busy --key team.key --data gateway --archive archive";
+        let line = format!("new gateway --genesis {genesis} --listen {} {rest}", self.at);
+        self.site.start("gateway", &line)
+    }
+
+    /// Starts the gateway, and stops it as soon as it has taken so many more blocks.
+    fn queue(&mut self, genesis: &str, count: usize) {
+        let mut gateway = self.start(genesis);
+        for _ in 0..count {
+            let parent = self.ids.last().cloned().unwrap_or("0".repeat(64));
+            let url = format!("http://{}/v1/blocks?parent={parent}", self.at);
+            let taken =
+                || post(&url, format!("payment {}", self.ids.len())).filter(|it| it.0 == 200);
+            let status = eventually("the block is taken", taken).1;
+            self.ids.push(status["id"].as_str().unwrap().into());
+        }
+        gateway.terminate();
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        let paths = [self.site.path(from).join("."), self.site.path(to)];
+        assert!(Command::new("cp").arg("-r").args(paths).status().unwrap().success());
+    }
+
+    fn expect_all_final(&self, genesis: &str) {
+        let mut gateway = self.start(genesis);
+        for (index, id) in self.ids.iter().enumerate() {
+            let url = format!("http://{}/v1/blocks/{id}", self.at);
+            let status = eventually("the block is final", || {
+                let status: serde_json::Value =
+                    serde_json::from_str(&self.site.get(&url)?.1).ok()?;
+                (status["stage"] == "final").then_some(status)
+            });
+            assert_eq!(status["number"], index + 1);
+            assert_eq!(
+                self.site.answer(&format!("{url}/bundle")),
+                (200, format!("payment {index}"))
+            );
+        }
+        gateway.terminate();
+    }
+}
+
+/// Five validators take over as this epoch.
+fn change_to(site: &Site, epoch: usize) -> [Running; 5] {
+    let last = if epoch == 2 { ".".into() } else { (epoch - 1).to_string() };
+    let cards = "0.card 1.card 2.card 3.card 4.card";
+    let plan = site
+        .run(&format!("new ceremony plan --folder shared --follows 0/{last}/genesis.json {cards}"));
+    let running = ["0", "1", "2", "3", "4"].map(|name| {
+        let own = match (name, epoch) {
+            ("4", 2) => "--key 4/seed.key".into(),
+            _ => format!("--config {name}/{last}/config.toml"),
+        };
+        site.start(&format!("{name}-in-{epoch}"), &join(&plan, name, epoch, &own))
+    });
+    wait_for(site, &last, |status| status["phase"]["closed"]["receipt_age_ms"].is_u64());
+    running
+}
+
+fn wait_for(site: &Site, home: &str, test: fn(&serde_json::Value) -> bool) {
+    eventually("the old epoch has come so far", || {
+        let lines =
+            site.attempt(&format!("new change status --json --genesis 0/{home}/genesis.json"));
+        serde_json::from_str(lines.ok()?.lines().next()?).ok().filter(test)
+    });
+}
+
+const SECOND: &str = "0/2/genesis.json";
+
+/// Bug 1001.
+#[test]
+#[ignore = "slow"]
+fn no_backup_that_is_copied_over_a_gateways_folder_hides_a_queued_block() {
+    let site = &Site::new();
+    let (_first, mut shop) = (network(site, 86_400_000), Shop::new(site));
+    let wipe = || fs::remove_dir_all(site.path("gateway")).unwrap();
+    shop.queue("genesis.json", 22);
+    shop.copy("gateway", "early");
+    let _second = change_to(site, 2);
+
+    // The only copies are in the backup, and the new disk has crossed without them.
+    wipe();
+    let mut empty = shop.start("genesis.json");
+    eventually("it has crossed", || site.path("gateway/epoch-2").exists().then_some(()));
+    empty.terminate();
+    shop.copy("early", "gateway");
+    shop.expect_all_final(SECOND);
+    shop.copy("gateway", "late");
+
+    // The only copies are on the new disk.
+    for backup in ["late", "early"] {
+        wipe();
+        shop.queue(SECOND, 16);
+        shop.copy(backup, "gateway");
+        shop.expect_all_final(SECOND);
+    }
+}
+
+/// Bug 1006.
+#[test]
+#[ignore = "slow"]
+fn a_gateway_that_slept_through_four_changes_finishes_its_queue() {
+    let site = &Site::new();
+    let (first, mut shop) = (network(site, 10_000), Shop::new(site));
+    shop.queue("genesis.json", 20);
+    let mut epochs = std::collections::VecDeque::from([(".".to_owned(), first)]);
+    for epoch in 2..=5 {
+        if epochs.len() == 3 {
+            wait_for(site, &epochs[0].0, |status| status["may_switch_off"] == true);
+            epochs.pop_front();
+        }
+        epochs.push_back((epoch.to_string(), change_to(site, epoch).into()));
+    }
+    shop.expect_all_final("0/5/genesis.json");
+}
