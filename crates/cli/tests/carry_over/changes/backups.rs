@@ -31,7 +31,7 @@ impl<'a> Shop<'a> {
         let mut gateway = self.start(genesis);
         for _ in 0..count {
             let parent = self.ids.last().cloned().unwrap_or("0".repeat(64));
-            let url = format!("http://{}/v1/blocks?parent={parent}", self.at);
+            let url = format!("http://{}/v1/chains/busy/blocks?parent={parent}", self.at);
             let taken =
                 || post(&url, format!("payment {}", self.ids.len())).filter(|it| it.0 == 200);
             let status = eventually("the block is taken", taken).1;
