@@ -18,7 +18,7 @@ impl Chain {
         self.weigh(Work::block(header.time_ms(self.reservation.cpu_ms), header.bundle_bytes))
     }
 
-    pub(crate) fn most_weight_ms(&self) -> u64 {
+    pub fn most_weight_ms(&self) -> u64 {
         self.weigh(Work::block(self.reservation.cpu_ms, self.limits.bundle_bytes))
     }
 

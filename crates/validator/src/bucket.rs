@@ -36,6 +36,7 @@ struct Charged {
     bucket: Bucket,
     at: u64,
     burst_ms: u64,
+    most_weight_ms: u64,
 }
 
 /// One bucket of blocks for each registered chain. It is twice as generous as the relay chain's, so
@@ -66,16 +67,24 @@ impl ChainBuckets {
     pub fn charge(&mut self, now: u64, chain: &Chain, weight_ms: u64) {
         let ((_, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));
         bucket.charge(now, weight_ms.div_ceil(2));
-        self.buckets.insert(chain.name.clone(), Charged { bucket, at: now, burst_ms });
+        let charged = Charged { bucket, at: now, burst_ms, most_weight_ms: chain.most_weight_ms() };
+        self.buckets.insert(chain.name.clone(), charged);
     }
 
     /// A debt from terms with a deeper bucket is cut to what empties a backer's under the present ones.
-    /// Otherwise a higher rate would stop the chain until the old debt was paid.
+    /// One from terms with heavier blocks is cut to that and the heaviest block now, as the relay chain's is.
+    /// Otherwise a higher rate or mean would stop the chain until the old debt was paid.
     fn bucket(&self, chain: &Chain) -> Bucket {
         let Some(last) = self.buckets.get(&chain.name) else { return Bucket::default() };
         let (_, burst_ms) = self.terms(chain);
-        let is_shallower = burst_ms < last.burst_ms;
-        let most = if is_shallower { last.at + 2 * burst_ms } else { u64::MAX };
+        let (emptied, most_weight_ms) = (last.at + 2 * burst_ms, chain.most_weight_ms());
+        let most = if burst_ms < last.burst_ms {
+            emptied
+        } else if most_weight_ms < last.most_weight_ms {
+            emptied + most_weight_ms.div_ceil(2)
+        } else {
+            u64::MAX
+        };
         Bucket { full_at: last.bucket.full_at.min(most) }
     }
 
@@ -134,6 +143,23 @@ mod tests {
                 assert_eq!(buckets.wait(now, &chain, &key), 0);
                 buckets.charge(now, &chain, chain.interval_ms.into());
             }
+        }
+    }
+
+    /// Bug 1024.
+    #[test]
+    fn a_higher_mean_leaves_no_debt_from_the_lower_one() {
+        use lattice_relay::testing::{Net, chain};
+        let net = Net::new(4, 1);
+        let (mut chain, key) = (net.state.chain(&chain(0)).unwrap().clone(), net.producer.public());
+        (chain.interval_ms, chain.burst) = (6000, 1);
+        chain.reservation = lattice_protocol::Reservation::full(2000);
+        for mut buckets in [super::ChainBuckets::default(), super::ChainBuckets::for_holders()] {
+            chain.reservation.mean_cpu_ms = Some(5);
+            buckets.charge(0, &chain, chain.most_weight_ms());
+            assert!(buckets.wait(6000, &chain, &key) > 0);
+            chain.reservation.mean_cpu_ms = None;
+            assert_eq!(buckets.wait(6000, &chain, &key), 0);
         }
     }
 
