@@ -17,7 +17,7 @@ use std::{
     thread,
 };
 
-/// Carries out orders until the parent goes away.
+/// Carries out orders until one fails, or the parent goes away.
 pub(crate) fn serve(name: &'static str, compiler: Option<Compiler>) -> ! {
     panic::set_hook(Box::new(|panic| {
         _ = send::<()>(Err(Fault::new(panic)), None);
@@ -49,11 +49,18 @@ struct Server {
 }
 
 impl Server {
+    /// Only a run with an outcome has surely read all that came with it. After anything else, the next
+    /// bytes may be an owner's or a producer's, so no further order is read.
     fn serve(mut self) -> io::Result<()> {
         loop {
-            match Order::deserialize_reader(&mut io::stdin())? {
-                Order::Compile { module_bytes } => send(self.compile(module_bytes), None)?,
-                Order::Run(order) => send(self.run(order), self.unconfined.clone())?,
+            let ending = match Order::deserialize_reader(&mut io::stdin())? {
+                Order::Compile { module_bytes } => return send(self.compile(module_bytes), None),
+                Order::Run(order) => self.run(order),
+            };
+            let has_failed = ending.is_err();
+            send(ending, self.unconfined.clone())?;
+            if has_failed {
+                return Ok(());
             }
         }
     }
@@ -67,7 +74,6 @@ impl Server {
     }
 
     fn compile(&self, module_bytes: usize) -> Result<Vec<u8>, Fault> {
-        // Unless it is read, it would be taken for the next order.
         let module = receive(module_bytes)?;
         (self.compiler()?.compile)(&module)
     }

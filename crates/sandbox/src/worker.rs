@@ -20,6 +20,8 @@ use std::{
 
 /// A worker that was taken over could sleep for ever, so waiting for it counts as this part of its time.
 const LEAST_SHARE: u32 = 50;
+/// One whose CPU clock stands still while it is listened to for so long is given up, as if it had died.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 
 /// The hash of some rules, and the form that a worker has them in.
 pub(crate) type Held = ([u8; 32], Form);
@@ -39,6 +41,8 @@ pub(crate) struct Worker {
     clock: (Duration, Duration),
     /// How long its answer has been listened for.
     awaited: Duration,
+    /// The part of that since its clock last moved.
+    standstill: Duration,
     is_stopped: bool,
     pub holds: Option<Held>,
 }
@@ -56,6 +60,7 @@ impl Worker {
             most_answer_bytes,
             clock,
             awaited,
+            standstill: Duration::ZERO,
             is_stopped: false,
             holds,
         };
@@ -87,7 +92,7 @@ impl Worker {
     /// Gives it an order, for which it may use so much memory. [`Self::listen`] does the sending.
     pub fn ask(&mut self, pieces: Vec<Bytes>, memory_bytes: u64, most_answer_bytes: usize) {
         (self.clock.0, self.awaited) = (self.clock.1, Duration::ZERO);
-        self.most_answer_bytes = most_answer_bytes;
+        (self.most_answer_bytes, self.standstill) = (most_answer_bytes, Duration::ZERO);
         os::limit_memory(self.child.pid, memory_bytes);
         self.unsent = pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
         self.lent = pieces;
@@ -95,12 +100,19 @@ impl Worker {
 
     /// Waits for the answer, but only so long. After an error the worker is of no more use.
     pub fn listen<T: BorshDeserialize>(&mut self, time: Duration) -> io::Result<Option<T>> {
-        let began = Instant::now();
+        let (began, before) = (Instant::now(), self.clock.1);
         let answer = self.exchange(began + time);
         self.awaited += time;
         self.clock.1 = os::cpu_time(self.child.pid)
             .unwrap_or(self.clock.1 + began.elapsed())
             .max(self.clock.1);
+        self.standstill =
+            if self.clock.1 > before { Duration::ZERO } else { self.standstill + time };
+        if matches!(answer, Ok(None)) && self.standstill > LONGEST_STANDSTILL {
+            return Err(io::Error::other(format!(
+                "its worker did nothing for {LONGEST_STANDSTILL:?}"
+            )));
+        }
         answer
     }
 

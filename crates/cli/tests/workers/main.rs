@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod compiled;
+mod faults;
 
 use common::{Network, Running, eventually, free_address, lattice};
 use lattice_executor::{Invalid, Limits, Outcome, to_binary, toy};
