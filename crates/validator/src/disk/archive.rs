@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use futures::future::try_join_all;
 use lattice_consensus::Finalized;
 use lattice_protocol::{
-    Opening, Place, Proof, RulingKind, Serial, SignedHeader, ValidatorSet, encode,
+    MAX_BUNDLE_BYTES, Opening, Place, Proof, RulingKind, Serial, SignedHeader, ValidatorSet, encode,
 };
 use lattice_relay::{Ruled, State};
 use lattice_store::SegmentStore;
@@ -60,8 +60,9 @@ impl BlockRecord {
                 && self.place.is_of(proof)
                 && proof.verify_ruling_given(validator_set, is_certified).is_ok()
         };
+        // Rules from an earlier epoch may allow more than this epoch's cap.
         self.is_for(query)
-            && (1..=validator_set.params().caps.bundle_bytes).contains(&header.bundle_bytes)
+            && (1..=MAX_BUNDLE_BYTES).contains(&header.bundle_bytes)
             && self.header.check(validator_set).is_ok()
             && self.proof.as_ref().is_none_or(proven)
     }
@@ -244,5 +245,21 @@ impl Archive {
         due.retain(|&key| self.store.kept_until(key) < Some(horizon));
         try_join_all(due.into_iter().map(|key| self.store.keep_until(key, state.height()))).await?;
         Ok(self.store.prune(horizon).await?)
+    }
+}
+
+/// Bug 1005.
+#[cfg(test)]
+#[test]
+fn a_record_is_genuine_although_a_change_has_lowered_the_cap_under_its_bundle() {
+    use lattice_protocol::{Header, Params};
+    use lattice_relay::testing::{Net, chain};
+    let mut params = Params::with_block_time(250);
+    params.caps.bundle_bytes = MAX_BUNDLE_BYTES - 1;
+    let (earlier, net) = (Net::new(4, 1), Net::at_genesis(4, 0, params));
+    for (bundle_bytes, is_genuine) in [(MAX_BUNDLE_BYTES, true), (MAX_BUNDLE_BYTES + 1, false)] {
+        let header = Header { bundle_bytes, ..earlier.header(&chain(0), 0) };
+        let (query, record) = (Query::Block(header.id()), BlockRecord::unruled(net.sign(header)));
+        assert_eq!(record.answers(&query, &net.validator_set), is_genuine);
     }
 }

@@ -426,3 +426,42 @@ fn a_listed_chunk_is_listed_here_too_even_if_the_lists_end_while_it_is_written()
     assert!(rig.is_done());
     assert_eq!(rig.h.ctx.disk.chunks.unrecorded_blocks(), [(1, block(0))]);
 }
+
+/// A validator of seven, whose start three peers have answered with a list of one block.
+fn with_a_listed_block(is_intact: bool) -> Rig {
+    let mut rig = Rig { h: Harness::new(7), ..Rig::new(is_intact, Vec::new()) };
+    rig.h.facts().disk.is_intact = Box::new(move || is_intact);
+    rig.tick(VOTE_TICKS + 2);
+    (3..6).for_each(|peer| rig.repair.on_unrecorded(peer, (1, 0), &[block(0)]));
+    rig
+}
+
+/// Bug 1009. An old copy has the mark of an intact disk.
+#[test]
+fn a_disk_that_seems_intact_is_not_done_without_a_block_that_its_peers_list() {
+    let mut rig = with_a_listed_block(true);
+    for _ in 0..3 * TRIES {
+        rig.fail_for(1, Failure::Scarce);
+        assert!(rig.progress().missing > 0);
+    }
+    assert_eq!(rig.wait(), [block(0)]);
+    rig.h.hold_until(block(0), 1);
+    rig.repair.on_outcome(&mut rig.h.ctx, block(0), Outcome::Restored(1));
+    rig.pass(0);
+    assert_eq!(rig.progress().missing, 0);
+}
+
+/// Bug 1260. The record is of the first saving, and the lists are of the second.
+#[test]
+fn a_block_that_was_saved_twice_is_listed_here_whichever_saving_brought_its_chunk() {
+    for outcome in [Outcome::Held, Outcome::Restored(1)] {
+        let mut rig = with_a_listed_block(false);
+        assert_eq!([rig.wait(), rig.wait()].concat(), [block(0)]);
+        if matches!(outcome, Outcome::Restored(_)) {
+            rig.repair.note(&rig.h.ctx, records(0..=0, false)[0], Some(0));
+        }
+        rig.h.hold_until(block(0), 1);
+        rig.repair.on_outcome(&mut rig.h.ctx, block(0), outcome);
+        assert_eq!(rig.h.ctx.disk.chunks.unrecorded_blocks(), [(1, block(0))], "{outcome:?}");
+    }
+}
