@@ -65,6 +65,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
 | [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
+| [what-mail-removes](what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | **Tests and reviews** | | |
 | [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 | [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
@@ -460,3 +461,29 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [901](bug-901-spared-chains-were-not-fetched.md) | In a large network, a spared chain's block was not fetched until the costly chains' queue had reached it. | fixed |
 | [902](bug-902-waits-for-large-blocks.md) | The first cure for thin links let four liars delay each large block of a queue again. | fixed |
 | [903](bug-903-a-hold-without-an-end.md) | The second cure for thin links would have slowed a quick chain of large blocks for good. | fixed |
+| [1001](bug-1001-a-backup-hid-the-queue.md) | A backup that was copied over a gateway's folder hid its queue. | fixed |
+| [1002](bug-1002-queued-mail.md) | A gateway that returned after two days deleted the last copies of final messages. | fixed |
+| [1003](bug-1003-foreign-mail.md) | A gateway did not keep the messages of another producer's block. | fixed |
+| [1004](bug-1004-a-merge-destroyed-blocks.md) | The repair of an archive overwrote sound blocks. | fixed |
+| [1005](bug-1005-lower-cap.md) | After a change had lowered the cap on bundles, larger final blocks were never repaired. | fixed |
+| [1006](bug-1006-asleep-through-four-changes.md) | A gateway that slept through four changes never started. | fixed |
+| [1007](bug-1007-imported-proof.md) | An import got 200 and threw its proof away. | fixed |
+| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | fixed |
+| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a stored block that had no record yet. | fixed |
+| [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
+| [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
+| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
+| [1014](bug-1014-an-archive-gave-up.md) | After a long stop, an archive denied blocks that it held. | fixed |
+| [1015](bug-1015-an-upgrade-like-it.md) | `chain upgrade --from` exited with 0 although its order had lost. | fixed |
+| [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
+| [1017](bug-1017-stage-denies-old-block.md) | After a change, the stage of a final block is denied. | fixed |
+| [1018](bug-1018-unread-mail.md) | The inbox and `receive` said that no message waits while payments did. | fixed |
+| [1021](bug-1021-lost-approvals.md) | After 9 s without packets, chains stopped becoming final. | fixed |
+| [1024](bug-1024-raised-mean.md) | A chain stayed stopped after its reservation was raised. | fixed |
+| [1025](bug-1025-hung-worker.md) | One hung worker stopped a gateway without end. | fixed |
+| [1026](bug-1026-backlog.md) | A backlog of payments stopped `receive` for good. | fixed |
+| [1033](bug-1033-bundle-as-order.md) | A worker read a producer's bundle as its next order. | fixed |
+| [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
+| [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | **open** |
+| [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
+| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **fixed in part** |

@@ -4,7 +4,7 @@ summary: "A new disk left a block that was stored twice out of its own list."
 
 # Bug 1260: A new disk did not list the second saving of a block
 
-**One cause is fixed.** A review found it by reading. The test of the validators' disks at 17f47d9e then lost such a bundle in one run of three, within the second saving's retention.
+**Fixed in part.** A review found it by reading. The test of the validators' disks at 17f47d9e then lost such a bundle in one run of three, within the second saving's retention.
 That run has not been reproduced on real processes, so it is not shown that this was its cause.
 
 **The cause.** The first saving has a record, and the second is only in the peers' lists. A new disk listed the block itself only if the lists alone had brought the chunk.
