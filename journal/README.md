@@ -483,6 +483,11 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1025](bug-1025-hung-worker.md) | One hung worker stopped a gateway without end. | fixed |
 | [1026](bug-1026-backlog.md) | A backlog of payments stopped `receive` for good. | fixed |
 | [1033](bug-1033-bundle-as-order.md) | A worker read a producer's bundle as its next order. | fixed |
+| [1140](bug-1140-unseal-drops-a-queue.md) | `change unseal` drops queued blocks. | **open** |
+| [1141](bug-1141-stale-terms.md) | A carry-over lifts a suspension. | **open** |
+| [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | **open** |
+| [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | **open** |
+| [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | **open** |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | **open** |
 | [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
