@@ -468,7 +468,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1005](bug-1005-lower-cap.md) | After a change had lowered the cap on bundles, larger final blocks were never repaired. | fixed |
 | [1006](bug-1006-asleep-through-four-changes.md) | A gateway that slept through four changes never started. | fixed |
 | [1007](bug-1007-imported-proof.md) | An import got 200 and threw its proof away. | fixed |
-| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | fixed |
+| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | **fixed in part** |
 | [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a stored block that had no record yet. | fixed |
 | [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
 | [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |

@@ -13,7 +13,6 @@ use crate::{
 };
 use lattice_net::To;
 use lattice_protocol::ValidatorIndex;
-use std::collections::BTreeSet;
 
 /// Disk reads under way.
 const MOST_READS: usize = 128;
@@ -21,8 +20,6 @@ const MOST_READS: usize = 128;
 #[derive(Default)]
 pub struct RecordServer {
     reads: ReadPlaces,
-    /// The lookups being read whose chunks may be here. Repair would take "nothing" for a denial.
-    undeniable: BTreeSet<(ValidatorIndex, Nonce)>,
 }
 
 impl RecordServer {
@@ -46,43 +43,27 @@ impl RecordServer {
             Query::Block(block) => may_deny_block(ctx, block),
             _ => may_deny(ctx),
         };
-        let chunks = &ctx.disk.chunks;
-        // This very read may be the first that fails.
-        let may_have =
-            matches!(&query, Query::Block(it) if chunks.contains(it) || chunks.may_come_back(it));
-        let job = ReadsJob::ReadRecord { from, nonce, query, may_deny };
-        if self.read(ctx, from, is_paid, job) && may_have {
-            self.undeniable.insert((from, nonce));
-        }
+        self.read(ctx, from, is_paid, ReadsJob::ReadRecord { from, nonce, query, may_deny });
     }
 
-    /// Whether the read has begun.
     pub fn read(
         &mut self,
         ctx: &mut Context,
         from: ValidatorIndex,
         is_paid: bool,
         job: impl Into<Job>,
-    ) -> bool {
+    ) {
         if !is_paid {
             ctx.meters.dropped("peer_over_budget");
         } else if self.reads.begin(ctx, from, MOST_READS) {
             ctx.job(job);
-            return true;
         } else {
             ctx.meters.dropped("reads_full");
         }
-        false
     }
 
     pub fn on_answer(&mut self, ctx: &mut Context, to: ValidatorIndex, answer: &Message) {
         self.reads.end(to);
-        if let Message::Found(found) = answer
-            && self.undeniable.remove(&(to, found.nonce))
-            && found.record.is_none()
-        {
-            return;
-        }
         let shows_a_lack = match answer {
             Message::Found(found) if found.released && (ctx.disk.is_intact)() => false,
             Message::Found(found) => found.record.is_none(),

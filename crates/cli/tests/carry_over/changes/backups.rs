@@ -93,7 +93,7 @@ const SECOND: &str = "0/2/genesis.json";
 
 /// Bug 1001.
 #[test]
-#[ignore = "slow"]
+#[ignore = "long"]
 fn no_backup_that_is_copied_over_a_gateways_folder_hides_a_queued_block() {
     let site = &Site::new();
     let (_first, mut shop) = (network(site, 86_400_000), Shop::new(site));
