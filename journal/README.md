@@ -468,8 +468,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1005](bug-1005-lower-cap.md) | After a change had lowered the cap on bundles, larger final blocks were never repaired. | fixed |
 | [1006](bug-1006-asleep-through-four-changes.md) | A gateway that slept through four changes never started. | fixed |
 | [1007](bug-1007-imported-proof.md) | An import got 200 and threw its proof away. | fixed |
-| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | **fixed in part** |
-| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a stored block that had no record yet. | fixed |
+| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | **open** |
+| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a stored block that had no record yet. | **open** |
 | [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
 | [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
 | [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
@@ -491,4 +491,4 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | **open** |
 | [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
-| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **fixed in part** |
+| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **open** |

@@ -270,8 +270,7 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         let lose_bulk_to = |first| {
             move |packet: &Packet| match decode(&packet.bytes) {
                 _ if packet.lane == Lane::Bulk && packet.to >= first => Fate::Lose,
-                // No record or list tells the two of it, so the clients' rebuilds are the only ones.
-                Ok(Message::Unrecorded { .. }) if packet.to >= 5 => Fate::Lose,
+                // No record tells the two of it, so the clients' rebuilds are the only ones.
                 Ok(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
                 _ => Fate::Deliver,
             }

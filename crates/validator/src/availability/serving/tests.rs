@@ -115,38 +115,3 @@ fn a_validator_that_is_not_whole_answers_and_denies_nothing() {
         assert!(matches!(h.jobs()[..], [Job::Reads(ReadsJob::ReadRecord { may_deny: false, .. })]));
     }
 }
-
-/// A disk that reads all but the file with the chunk of `BlockId::ZERO`.
-struct OneFileOut;
-
-impl crate::disk::index::Index for OneFileOut {
-    fn kept_until(&self, _: lattice_store::Key) -> Option<u64> {
-        None
-    }
-
-    fn count(&self) -> usize {
-        0
-    }
-
-    fn may_come_back(&self, key: lattice_store::Key) -> bool {
-        key == BlockId::ZERO.0
-    }
-}
-
-/// Bug 1008. Repair takes `Lost`, and an answer without a record, for denials.
-#[test]
-fn repair_hears_no_denial_of_a_chunk_that_may_come_back() {
-    let (mut h, mut server) = (Harness::new(4), ChunkServer::default());
-    let (mut records, proofs) = (RecordServer::default(), h.ctx.disk.proofs.clone());
-    h.facts().disk.chunks =
-        crate::disk::index::ChunkIndex::new(std::sync::Arc::new(OneFileOut), proofs);
-    h.facts().disk.is_intact = Box::new(|| false);
-    for (block, is_denied) in [(BlockId::ZERO, false), (BlockId([1; 32]), true)] {
-        server.on_want(&mut h.ctx, 1, block, Purpose::Repair(9), false);
-        let is_lost = h.sent().iter().any(|(_, sent)| matches!(sent, Message::Lost { .. }));
-        records.on_lookup(&mut h.ctx, 1, 9, Query::Block(block));
-        let nothing = crate::wire::Found { nonce: 9, record: None, released: false };
-        records.on_answer(&mut h.ctx, 1, &Message::Found(nothing));
-        assert_eq!([is_lost, !h.sent().is_empty()], [is_denied; 2]);
-    }
-}

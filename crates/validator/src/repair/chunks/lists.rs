@@ -1,9 +1,8 @@
 //! Bug 521. A block that a lost disk signed for has no record while too many of its other holders are slow.
 //!
-//! Any quorum has an honest one of them. So once its old votes have lapsed, every start asks which
-//! chunks have no record yet, since an old copy knows of no loss. It is done only when it has restored
-//! or disproved all that a quorum names. Each list is worked off a little at a time,
-//! so a liar's holds up only itself.
+//! Any quorum has an honest one of them. So once its old votes have lapsed, a disk that has lost data
+//! asks which chunks have no record yet. It is done only when it has restored or disproved all that
+//! a quorum names. Each list is worked off a little at a time, so a liar's holds up only itself.
 //!
 //! A list also denies every block that it leaves out. So what few hold is disproved without a question.
 
@@ -106,7 +105,6 @@ impl Repair {
                         tick,
                         first_tick: tick,
                         is_listed: true,
-                        is_unrecorded: true,
                         // First come, first tried.
                         place: u64::MAX - self.gaps_seen,
                         due_at: ctx.now + ctx.policy.answer_ms,

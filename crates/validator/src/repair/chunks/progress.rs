@@ -117,7 +117,7 @@ impl Repair {
                 self.start = Start::Voted(ctx.state.tick() + 1);
             }
             Start::Voted(tick) if ctx.state.has_lapsed(*tick) => {
-                self.lists = Some(Lists::new(*tick));
+                self.lists = (!(ctx.disk.is_intact)()).then(|| Lists::new(*tick));
                 self.start = Start::over(ctx);
             }
             _ => {}
