@@ -84,7 +84,7 @@ impl Gateway {
     }
 
     /// Hands in a block and waits until it is final. Naming the parent makes retries harmless, and
-    /// naming the head leaves the judging to the validators. Call [`Store::write_down`] first.
+    /// naming the head leaves the judging to the validators. Call [`crate::Store::write_down`] first.
     ///
     /// # Errors
     /// [`Error::Refused`] if the block will never be final. After any other error it still may be.

@@ -53,7 +53,9 @@ pub fn a_block_can_be_followed_by_its_id(net: &Devnet, chain: &str) {
     let request = http().post(format!("{}/v1/hand-in?backers=0", net.validator(0)));
     attempt(request.header(SIGNED_HEADER, hex::encode(encode(&rival.header)))).unwrap();
     let refusal = format!("refused block={} why=", rival.id());
-    assert!(logs(&net.path("")).iter().any(|log| log.contains(&refusal)));
+    until("a log has the refusal", || {
+        logs(&net.path("")).into_iter().find(|log| log.contains(&refusal))
+    });
 
     // Backers need no second check, and now and then they alone approve a block.
     until("a checker that was no backer is logged", || {
