@@ -5,5 +5,5 @@ The bug stays open until three runs of three pass. No test shows it, since speed
 
 Two parts of it are fixed:
 
-- `mixed` was 0.3 to 0.6 s over in each class. After [the fifth round on CPU](cpu-fifth-round.md) it passed three whole runs of three, with as little as 0.03 s to spare.
+- `mixed` was 0.3 to 0.6 s over in each class. After [the fifth round on CPU](cpu-fifth-round.md) it passed three whole runs of three, with as little as 0.03 s to spare. On 17f47d9e it passed two of three. The host withheld CPU in the third.
 - [The first run on a fresh machine](first-run.md) had a p99 of 19 s or more. The one such run since the fix gave 6.8 s.
