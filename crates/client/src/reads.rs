@@ -24,6 +24,14 @@ fn without_not_final(error: Error) -> Error {
     }
 }
 
+/// Any other bad proof takes one liar, but this one takes a quorum's keys.
+fn raise_alarm(error: &ProofError) {
+    static RAISED: std::sync::Once = std::sync::Once::new();
+    if *error == ProofError::RivalLink {
+        RAISED.call_once(|| tracing::error!("a validator sent a forged proof: {error}"));
+    }
+}
+
 impl Client {
     /// The rules with this hash, which a block of the chain may still name.
     pub async fn rules(
@@ -119,7 +127,7 @@ impl Client {
         let validator_set = self.validator_set().clone();
         // A liar could leave out the links, which whoever gets the proof from us may need.
         blocking(move || {
-            proof.verify_in_its_epoch(&validator_set)?;
+            proof.verify_in_its_epoch(&validator_set).inspect_err(raise_alarm)?;
             let is_linked = validator_set.is_linked() || proof.genesis != validator_set.hash();
             is_linked.then(|| validator_set.linked(proof)).ok_or(ProofError::OtherGenesis)
         })

@@ -245,12 +245,26 @@ impl ValidatorSet {
     fn recognize(&self, link: &Link) -> Result<(), ProofError> {
         let epoch = self.ancestry().find(|epoch| epoch.epoch() == link.epoch);
         let bare = Link { closing: None, ..link.clone() };
-        let epoch = epoch.filter(|epoch| epoch.lineage.links.last() == Some(&bare));
-        match (epoch, &link.closing) {
-            (Some(epoch), Some(closing)) => epoch.learn_closing(closing),
-            (Some(epoch), None) if epoch.lineage.is_carried => Ok(()),
+        let epoch = epoch.ok_or(ProofError::OtherGenesis)?;
+        let is_signed = || epoch.before().is_some_and(|closed| closed.followed_by(link).is_ok());
+        match (epoch.lineage.links.last() == Some(&bare), &link.closing) {
+            (true, Some(closing)) => epoch.learn_closing(closing),
+            (true, None) if epoch.lineage.is_carried => Ok(()),
+            (false, Some(_)) if is_signed() => Err(ProofError::RivalLink),
             _ => Err(ProofError::OtherGenesis),
         }
+    }
+
+    /// Whether this epoch was carried over from the network of `proof`, and without its block. That
+    /// network cannot close, so its registrar could have it finalize more.
+    pub(crate) fn has_left_behind(&self, proof: &Proof) -> bool {
+        let follows = self.genesis().follows.as_ref();
+        let carried = follows.filter(|it| it.seats.is_none() && it.predecessor == proof.genesis);
+        carried.is_some_and(|it| {
+            it.opening.chain(&proof.header.chain).is_none_or(|chain| {
+                proof.header.number >= chain.tip.number && proof.ruling.block != chain.tip.id
+            })
+        })
     }
 
     /// The epoch that `link` leads to from this one.

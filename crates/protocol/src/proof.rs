@@ -15,6 +15,13 @@ pub enum ProofError {
     Version(#[from] format::UnknownVersion),
     #[error("the proof is from another genesis")]
     OtherGenesis,
+    #[error(
+        "the keys of an earlier epoch have signed a rival to its true successor, so a quorum of them \
+         is in bad hands"
+    )]
+    RivalLink,
+    #[error("the proof is from the network that was carried over, of a block that was not")]
+    LeftBehind,
     #[error("the ruling is about another block than the proof's header")]
     OtherBlock,
     #[error("the relay header does not hold this ruling")]
@@ -225,7 +232,11 @@ impl Proof {
     /// The same, for a proof from any epoch of the network.
     pub fn verify_in_its_epoch(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
         format::PROOF.check(self.version)?;
-        validator_set.in_epoch_of(self, |signers| self.verify_ruling(signers))
+        let ruling = validator_set.in_epoch_of(self, |signers| self.verify_ruling(signers))?;
+        if ruling.kind == RulingKind::Final && validator_set.has_left_behind(self) {
+            return Err(ProofError::LeftBehind);
+        }
+        Ok(ruling)
     }
 
     /// The block that it proves final, in any epoch of the network.

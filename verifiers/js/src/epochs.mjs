@@ -15,6 +15,7 @@ import { finalizes } from "./signatures.mjs";
  * @property {Link[]} links Those that lead here, as far as they are known.
  * @property {boolean} isFirstRelease Whether its genesis is known to have version 1.
  * @property {boolean} isCarried Whether it follows such a genesis, and so needs no closing.
+ * @property {Map<string, {number: bigint, id: string}>} [tips] The chains' newest blocks, if this very genesis carried them.
  * @property {import("./signatures.mjs").Keyring} keyring
  * @property {Map<string, string>} closings For each epoch's hash, the last closing that led to it.
  */
@@ -90,6 +91,7 @@ function recognize(known, link) {
   const at = known.findIndex((it) => it.number === link.epoch);
   const own = known[at]?.links.at(-1);
   const isOwn = own && formats.link.write({ ...own, closing: link.closing }) === formats.link.write(link);
+  if (own && !isOwn && link.closing && isSignedBy(known[at + 1], link)) throw new Refusal("rival-link");
   if (!isOwn || known[at].isCarried !== !link.closing) throw new Refusal("other-genesis");
   if (link.closing) checkClosing(known[at + 1], link.closing, known[at].hash);
 }
@@ -106,6 +108,26 @@ function follow(epoch, link) {
     throw new Refusal("other-genesis");
   }
   return { ...epoch, hash, number: link.epoch, keys, links: [link], isFirstRelease: false, isCarried: !link.closing };
+}
+
+/** @type {(closed: Epoch | undefined, link: Link) => boolean} */
+function isSignedBy(closed, link) {
+  try {
+    return Boolean(closed && follow(closed, link));
+  } catch (error) {
+    if (error instanceof Refusal) return false;
+    throw error;
+  }
+}
+
+/**
+ * Whether `trusted` was carried over from the network of `proof`, and without its block.
+ * @type {(trusted: Epoch, proof: Proof) => boolean}
+ */
+export function hasLeftBehind({ tips, links }, { genesis, header, ruling }) {
+  if (!tips || links[0].predecessor !== genesis) return false;
+  const tip = tips.get(header.chain);
+  return !tip || (header.number >= tip.number && ruling.block !== tip.id);
 }
 
 /**

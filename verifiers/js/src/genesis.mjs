@@ -48,7 +48,8 @@ function readCurrent(source) {
     closing: null,
   };
   const links = [...(opening.awaited?.links ?? []), link];
-  return [genesis, { hash: successorHash(link, validators), number: epoch, links, isCarried: !seats }];
+  const tips = seats ? undefined : new Map(opening.chains.map((it) => [it.name, it.tip]));
+  return [genesis, { hash: successorHash(link, validators), number: epoch, links, isCarried: !seats, tips }];
 }
 
 /**

@@ -3,7 +3,7 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { digest, parseJson } from "./codec.mjs";
-import { checkSeal, epochOf } from "./epochs.mjs";
+import { checkSeal, epochOf, hasLeftBehind } from "./epochs.mjs";
 import * as formats from "./formats.mjs";
 import { Refusal, refusing } from "./refusal.mjs";
 
@@ -53,6 +53,7 @@ export function verify(trusted, file, { block } = {}) {
   checkSeal(epoch, seal);
   if (climb(proof) !== seal.headers[0].rulings) throw new Refusal("not-ruled");
   if (ruling.kind !== "final") throw new Refusal("not-final", `it is ${ruling.kind}`);
+  if (hasLeftBehind(trusted, proof)) throw new Refusal("left-behind");
   if (block !== undefined && block !== id) throw new Refusal("other-block");
   return { id, header, epoch: epoch.number };
 }

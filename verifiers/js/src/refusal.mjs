@@ -4,6 +4,8 @@ const REASONS = {
   malformed: "this is not a proof",
   version: "the proof has a format version that this software does not read",
   "other-genesis": "the proof is from another genesis",
+  "rival-link": "the keys of an earlier epoch have signed a rival to its true successor",
+  "left-behind": "the proof is from the network that was carried over, of a block that was not",
   "other-block": "the proof is of another block",
   "broken-chain": "the relay headers do not form a chain",
   "not-finalized": "no quorum of this genesis finalized the relay header",

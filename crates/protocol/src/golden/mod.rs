@@ -47,6 +47,8 @@ fn judge(network: Option<&Arc<ValidatorSet>>, file: &str) -> Result<BlockId, &'s
     let proof = serde_json::from_str(file).ok().filter(is_exact).ok_or("malformed")?;
     proof.verify(network).map_err(|error| match error {
         ProofError::OtherGenesis => "other-genesis",
+        ProofError::RivalLink => "rival-link",
+        ProofError::LeftBehind => "left-behind",
         ProofError::OtherBlock => "other-block",
         ProofError::NotRuled => "not-ruled",
         ProofError::BrokenChain => "broken-chain",

@@ -155,6 +155,12 @@ fn changes(vectors: &mut Vectors, first: &Epoch) {
     let respelt = Proof { links: vec![Link { left, came, ..link.clone() }], ..second.proof() };
     vectors.forged("a validator that leaves and comes", on, &respelt, "other-genesis");
     vectors.forged("a carry-over from version 2", on, &carried_by(first, first), "other-genesis");
+
+    let rival = first.next(3, 3).proof();
+    for genesis in ["second", "third"] {
+        let name = format!("a rival of the second epoch, seen from the {genesis}");
+        vectors.forged(&name, [genesis, "second"], &rival, "rival-link");
+    }
 }
 
 /// A proof by `signers`, whom a link without a closing makes the successors of `old`.
@@ -211,6 +217,24 @@ fn first_release(vectors: &mut Vectors, today: &Epoch) {
     let mut closed = carried.proof();
     closed.links[0].closing = Some(old.closing(carried.set.hash(), 0));
     vectors.forged("a closing in a carry-over", ["carried", "carried"], &closed, "other-genesis");
+    for (name, header) in [
+        ("the child of a carried tip", Header { number: header().number + 1, ..header() }),
+        ("a sibling of a carried tip", Header { head: Head::ZERO, ..header() }),
+        ("a chain that was not carried", Header { chain: "late".parse().unwrap(), ..header() }),
+    ] {
+        let late = old.ruling(header, RulingKind::Final, 0);
+        let name = format!("the old network's proof of {name}");
+        vectors.forged(&name, ["carried", "old"], &late, "left-behind");
+    }
+}
+
+/// A genesis is made before its predecessor closes, so it cannot say where the chains stood then.
+#[test]
+#[should_panic(expected = "retired keys proved it")] // Open bug 1341.
+fn a_later_genesis_refuses_a_block_that_retired_keys_invent() {
+    let first = Epoch::first(4, Vec::new());
+    let invented = first.ruling(Header { number: u64::MAX, ..header() }, RulingKind::Final, 0);
+    assert!(invented.verify(&first.next(1, 1).set).is_err(), "retired keys proved it");
 }
 
 /// Its opening has something in every field.
