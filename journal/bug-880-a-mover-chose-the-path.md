@@ -1,6 +1,6 @@
 # Bug 880: a liar that moved chose the path that clients call
 
-**Fixed.** Only the host and the port remain the liar's choice.
+**Fixed in part.** In a network that runs on private addresses, a liar can still name any private host and port.
 
 Nobody reviews a move. A validator could name `http://HOST:PORT/ANY/PATH`, and gateways would send requests there from inside their own networks, with our route appended.
 The liar never sees the answer. But some services act on a path alone, whatever follows it.
@@ -12,6 +12,21 @@ The liar never sees the answer. But some services act on a path alone, whatever 
 | Allow no path | A validator behind a proxy with a prefix could not move. |
 | Clients follow a URL only if it has no path, or that of their genesis | Chosen. `lattice move` refuses any other. |
 
-A liar can now have others call only our own routes, or begin the mesh's handshake, at a host and port of its choice. Whoever must rule that out needs a firewall on outgoing connections.
-
 The test is `a_mover_chooses_no_path_and_clients_that_are_apart_follow_together`.
+
+## The host
+
+That left a liar free to have others call our routes, or begin the mesh's handshake, on their own loopback or private network.
+Both objections to refusing those addresses have an answer.
+
+- A moved name is filtered each time that it resolves, so changing its record later gains nothing.
+- An address is refused only if over a third of the genesis's addresses are known to be less local. So a private network still moves within private addresses, and liars can neither widen nor narrow the rule. Link-local and unspecified addresses are always refused.
+
+A first version allowed an address only if over a third were as local. A private network that had left its old names behind would then have fallen apart at a restart.
+
+`lattice_names::Reach` has the rule, for the mesh and for clients. `lattice move` refuses what it can tell from the spelling.
+The tests are `a_mover_in_a_public_network_has_nobody_call_their_own_machine`, which failed before, and `a_move_leads_no_nearer_than_over_a_third_of_the_validators_are`.
+
+**The cost.** In a mostly public network, a move to a private address takes a change of the validators. The first such address has each name of the genesis looked up once.
+
+**What is left.** Nothing tells a private validator's new place from another private service. A name that has got into a genesis file, also by `change status --save`, counts as reviewed.

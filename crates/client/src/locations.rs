@@ -4,9 +4,10 @@
 use crate::{
     Client, blocking,
     remote::{carry, parse, read},
-    resolver::Resolver,
+    resolver::{Resolver, host_of},
 };
 use futures::{StreamExt, stream};
+use lattice_names::Reach;
 use lattice_protocol::{Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
 use reqwest::{Method, Url};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -20,6 +21,7 @@ const MOST_BYTES: usize = MAX_VALIDATORS << 10;
 pub(crate) struct Locations {
     pub known: BTreeMap<ValidatorIndex, Location>,
     asked: Option<Instant>,
+    reach: Option<Arc<Reach>>,
 }
 
 impl Client {
@@ -63,15 +65,25 @@ impl Client {
         };
         for Signed { mut body, .. } in new.take_while(is_genuine) {
             let member = self.validator_set().member(body.validator);
-            if let Some(member) = member.filter(|it| body.has_new_path(&it.api)) {
+            let is_refused = |api: &str| body.has_new_path(api) || !self.may_follow(&body.api);
+            if let Some(member) = member.filter(|it| is_refused(&it.api)) {
                 body.api.clone_from(&member.api);
             }
-            Url::parse(&body.api).iter().for_each(Resolver::expect);
             let known = &mut self.0.locations.lock().known;
             if is_new(known, &body) {
                 known.insert(body.validator, body);
             }
         }
+    }
+
+    /// Whether a move to `api` is followed, as far as its spelling tells. It may block for a moment.
+    pub fn may_follow(&self, api: &str) -> bool {
+        let new = || {
+            let apis = self.validator_set().genesis().apis();
+            Reach::new(apis.iter().flat_map(|it| Url::parse(it)).map(|it| host_of(&it)))
+        };
+        let reach = self.0.locations.lock().reach.get_or_insert_with(new).clone();
+        Url::parse(api).is_ok_and(|url| Resolver::expect_within(&url, &reach))
     }
 
     /// The same validators, each at the newest location that a quick look finds.
@@ -103,4 +115,20 @@ fn a_mover_chooses_no_path_and_clients_that_are_apart_follow_together() {
     assert_eq!(follow(2, "http://c/"), "http://c/v1/hand-in");
     assert_eq!(follow(3, "http://c/admin"), "http://a/relay/v1/hand-in");
     assert_eq!(follow(4, "http://c/relay/../admin"), "http://a/relay/v1/hand-in");
+}
+
+/// Bug 880.
+#[cfg(test)]
+#[test]
+fn a_mover_in_a_public_network_has_nobody_call_their_own_machine() {
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let public = |at| (at, ("203.0.113.1:1".into(), "http://203.0.113.1".into()));
+    let client = Client::new(net.validator_set.at((0..4).map(public)));
+    for (number, host) in (1..).zip(["127.0.0.1", "0x7f.1", "[::ffff:127.0.0.1]", "localhost"]) {
+        let api = format!("http://{host}:8080");
+        let place = Location { validator: 1, number, address: "b:1".into(), api };
+        client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
+        let request = client.request(Method::GET, 1, "/healthz").build().unwrap();
+        assert_eq!(request.url().as_str(), "http://203.0.113.1/healthz");
+    }
 }

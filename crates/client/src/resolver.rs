@@ -6,7 +6,7 @@
 //! a choice, one that answers is found here and put first.
 
 use futures::future::select_ok;
-use lattice_names::{Address, race};
+use lattice_names::{Address, Reach, race};
 use parking_lot::Mutex;
 use reqwest::{
     Url,
@@ -15,7 +15,7 @@ use reqwest::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -30,7 +30,7 @@ const RACE_TIME: Duration = Duration::from_secs(2);
 /// Validators may share a host, and some of them may be down.
 const PORTS_TRIED: usize = 4;
 
-/// All of a process's pools share these. Only the hosts of a genesis are ever asked for.
+/// All of a process's pools share these. Only validators' hosts are ever asked for.
 static HOSTS: Mutex<BTreeMap<String, Arc<Host>>> = Mutex::new(BTreeMap::new());
 
 struct Host {
@@ -45,9 +45,10 @@ impl Host {
         Arc::new(Self { address, ports: Mutex::default(), choice: Default::default() })
     }
 
-    fn named(name: &str) -> Arc<Self> {
+    /// `address` makes it, if it is new.
+    fn named(name: &str, address: impl FnOnce(String) -> Address) -> Arc<Self> {
         // The request's own port takes the place of this one.
-        let new = || Self::at(Address::new(format!("{name}:0")));
+        let new = || Self::at(address(format!("{name}:0")));
         HOSTS.lock().entry(name.into()).or_insert_with(new).clone()
     }
 
@@ -77,20 +78,42 @@ impl Host {
     }
 }
 
+/// Its host, as an [`Address`] takes it.
+pub fn host_of(url: &Url) -> String {
+    format!("{}:0", url.host_str().unwrap_or_default())
+}
+
 pub struct Resolver;
 
 impl Resolver {
     /// Notes a URL that will be called, since a resolver is not told a request's port.
     pub fn expect(url: &Url) {
         if let Some(name) = url.domain() {
-            Host::named(name).ports.lock().extend(url.port_or_known_default());
+            Host::named(name, Address::new).ports.lock().extend(url.port_or_known_default());
         }
+    }
+
+    /// The same for a URL that nobody has reviewed. Returns whether it may be called. A new name may,
+    /// since it will resolve only within `reach`.
+    pub fn expect_within(url: &Url, reach: &Arc<Reach>) -> bool {
+        let ip = match url.domain() {
+            Some("localhost") => Some(Ipv4Addr::LOCALHOST.into()),
+            _ => Address::new(host_of(url)).ip(),
+        };
+        if ip.is_some_and(|ip| !reach.has(ip)) {
+            return false;
+        }
+        if let Some(name) = url.domain() {
+            Host::named(name, |name| reach.confine(name));
+        }
+        Self::expect(url);
+        true
     }
 }
 
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let host = Host::named(name.as_str());
+        let host = Host::named(name.as_str(), Address::new);
         Box::pin(async move { Ok(Box::new(host.best_first().await?.into_iter()) as Addrs) })
     }
 }

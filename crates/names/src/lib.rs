@@ -5,8 +5,10 @@
 //! belongs to the address and not to the call that began it, so that a peer has one at most.
 
 mod race;
+mod reach;
 
 pub use race::race;
+pub use reach::Reach;
 
 use std::{
     io,
@@ -22,6 +24,10 @@ const PATIENCE: Duration = Duration::from_millis(500);
 
 pub type LookUp = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
 
+fn system() -> LookUp {
+    Arc::new(|name| name.to_socket_addrs().map(Vec::from_iter))
+}
+
 #[derive(Default)]
 struct Found {
     /// By the last lookup that succeeded, so that a failing resolver disconnects nobody for good.
@@ -33,17 +39,19 @@ struct Found {
 pub struct Address {
     name: String,
     look_up: LookUp,
+    /// Even an IP address must pass `look_up`.
+    is_confined: bool,
     found: watch::Sender<Found>,
 }
 
 impl Address {
     pub fn new(name: String) -> Self {
-        Self::with(name, Arc::new(|name| name.to_socket_addrs().map(Vec::from_iter)))
+        Self::with(name, system())
     }
 
     /// With another way to look names up, as for a test.
     pub fn with(name: String, look_up: LookUp) -> Self {
-        Self { name, look_up, found: Default::default() }
+        Self { name, look_up, is_confined: false, found: Default::default() }
     }
 
     /// `None` if it is a name.
@@ -51,9 +59,16 @@ impl Address {
         self.name.parse().ok().map(|address: SocketAddr| address.ip())
     }
 
+    fn known(&self) -> Vec<IpAddr> {
+        self.ip()
+            .into_iter()
+            .chain(self.found.borrow().addresses.iter().map(|it| it.ip()))
+            .collect()
+    }
+
     /// Waits for a first lookup however slow it is. Cancelling it loses nothing.
     pub async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
-        if let Ok(address) = self.name.parse() {
+        if let (Ok(address), false) = (self.name.parse(), self.is_confined) {
             return Ok(vec![address]);
         }
         self.begin_lookup()?;

@@ -42,8 +42,8 @@ pub trait Links: Send + Sync + 'static {
     /// Whether there is a connection to `peer`. A frozen peer may still have one.
     fn connected(&self, peer: ValidatorIndex) -> bool;
 
-    /// Has `peer` called at this `host:port` from now on, if these links have addresses.
-    fn readdress(&self, _peer: ValidatorIndex, _address: &str) {}
+    /// Has `peer` called at this address from now on, if these links have addresses.
+    fn readdress(&self, _peer: ValidatorIndex, _address: lattice_names::Address) {}
 }
 
 /// A message and its authenticated sender.

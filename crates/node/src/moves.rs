@@ -26,6 +26,8 @@ impl Config {
 
 /// Has the mesh call each peer where the relay chain says that it is, unless the operator knows better.
 pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config) -> Infallible {
+    let members = &validator.validator_set().genesis().validators;
+    let reach = lattice_names::Reach::new(members.iter().map(|it| it.address.clone()));
     let (mut numbers, mut is_written) = (BTreeMap::new(), true);
     loop {
         for (peer, Signed { body, .. }) in validator.state().locations() {
@@ -33,7 +35,7 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
                 is_written = false;
                 if !config.peers.contains_key(peer) {
                     tracing::info!(peer, address = body.address, "a validator has moved");
-                    mesh.readdress(*peer, &body.address);
+                    mesh.readdress(*peer, reach.confine(body.address.clone()));
                 }
             }
         }

@@ -43,6 +43,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          of the validators"
     );
     let client = config.client(identity.validator_set.clone());
+    for url in [&wish.api, &format!("http://{}", wish.address)] {
+        ensure!(
+            client.may_follow(url),
+            "nobody would follow a move to {url}, which is more local than this network's addresses; \
+             that takes a change of the validators"
+        );
+    }
     let filing = telling_outages(&client, file(&client, &identity, wish));
     let filing = waiting(|| "waiting for the relay chain".into(), filing);
     let Location { validator, address, api, .. } =

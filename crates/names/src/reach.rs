@@ -1,0 +1,155 @@
+//! Where a validator may move to. Nobody reviews a move, so it must not lead others to their own
+//! machine or their private network, unless that is where the validators are anyway.
+
+use crate::{Address, LookUp, system};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr},
+    sync::{Arc, LazyLock},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// How long the reviewed names are waited for, and when those that failed are tried again.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(60);
+
+/// How near an address is to whoever calls it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    Public,
+    Private,
+    Machine,
+    /// No validator is there. A cloud's metadata service may be.
+    Special,
+}
+
+impl Scope {
+    fn of(ip: IpAddr) -> Self {
+        match ip.to_canonical() {
+            ip if ip.is_loopback() => Self::Machine,
+            ip if ip.is_multicast() => Self::Special,
+            IpAddr::V4(ip) => match ip.octets() {
+                [0 | 240.., ..] | [169, 254, ..] => Self::Special,
+                [100, 64..128, ..] | [198, 18 | 19, ..] | [192, 0, 0, _] => Self::Private,
+                _ if ip.is_private() => Self::Private,
+                _ => Self::Public,
+            },
+            IpAddr::V6(ip) => match ip.segments() {
+                // NAT64.
+                [0x64, 0xff9b, 0, 0, 0, 0, ..] => {
+                    Self::of(Ipv4Addr::from_bits(ip.to_bits() as u32).into())
+                }
+                [0x2000..0x4000, ..] => Self::Public,
+                _ if ip.is_unique_local() => Self::Private,
+                _ => Self::Special,
+            },
+        }
+    }
+}
+
+/// All addresses but those that are nearer than over a third of the validators are known to be, and
+/// so than an honest one. Liars can neither widen nor narrow it.
+pub struct Reach {
+    reviewed: Vec<Address>,
+    asked: parking_lot::Mutex<Option<Instant>>,
+    look_up: LookUp,
+}
+
+impl Reach {
+    /// `reviewed` has each validator's `host:port` in the genesis.
+    pub fn new(reviewed: impl IntoIterator<Item = String>) -> Arc<Self> {
+        Self::with(reviewed, system())
+    }
+
+    fn with(reviewed: impl IntoIterator<Item = String>, look_up: LookUp) -> Arc<Self> {
+        let reviewed = reviewed.into_iter().map(|it| Address::with(it, look_up.clone())).collect();
+        Arc::new(Self { reviewed, asked: Default::default(), look_up })
+    }
+
+    /// For an address that is not public, this can block for two seconds in a minute.
+    pub fn has(&self, ip: IpAddr) -> bool {
+        let scope = Scope::of(ip);
+        let is_farther = |it: &&Address| {
+            it.known().into_iter().map(Scope::of).max().is_some_and(|it| it < scope)
+        };
+        let is_usual =
+            || 3 * self.reviewed.iter().filter(is_farther).count() <= self.reviewed.len();
+        if matches!(scope, Scope::Public | Scope::Special) {
+            return scope == Scope::Public;
+        }
+        let asked = LazyLock::new(|| self.ask());
+        while is_usual()
+            && asked.elapsed() < PATIENCE
+            && self.reviewed.iter().any(|it| it.found.borrow().is_looking)
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        is_usual()
+    }
+
+    /// Looks up the reviewed names that are unknown, unless that was done lately. Returns when it was.
+    fn ask(&self) -> Instant {
+        let mut asked = self.asked.lock();
+        if let Some(at) = asked.filter(|at| at.elapsed() < RETRY) {
+            return at;
+        }
+        for unknown in self.reviewed.iter().filter(|it| it.known().is_empty()) {
+            _ = unknown.begin_lookup();
+        }
+        *asked.insert(Instant::now())
+    }
+
+    /// `name`, which resolves only within this reach, whatever its name server says and whenever.
+    pub fn confine(self: &Arc<Self>, name: String) -> Address {
+        let reach = self.clone();
+        let look_up = move |name: &str| {
+            let mut found = (reach.look_up)(name)?;
+            found.retain(|it| reach.has(it.ip()));
+            match found.is_empty() {
+                true => {
+                    Err(io::Error::other("a move to a local or private address is not followed"))
+                }
+                false => Ok(found),
+            }
+        };
+        Address { is_confined: true, ..Address::with(name, Arc::new(look_up)) }
+    }
+}
+
+/// Bug 880.
+#[cfg(test)]
+#[tokio::test]
+async fn a_move_leads_no_nearer_than_over_a_third_of_the_validators_are() {
+    // The name `to-ADDRESS` resolves to that address.
+    let look_up: LookUp =
+        Arc::new(|name| Ok(vec![name.trim_start_matches("to-").parse().unwrap()]));
+    let (public, private, local) = ("203.0.113.1:1", "to-10.0.0.1:1", "127.0.0.1:1");
+    let places: [&[&str]; 4] = [
+        &["203.0.113.9:1", "[2001:db8::1]:1"],
+        &["192.168.0.1:1", "100.64.0.1:1", "[fd00::1]:1", "[64:ff9b::a00:1]:1"],
+        &["127.0.0.9:1", "[::1]:1", "[::ffff:127.0.0.1]:1"],
+        &["0.0.0.0:1", "[::]:1", "169.254.0.1:1", "[fe80::1]:1"],
+    ];
+    for (reviewed, nearest) in [
+        ([public, public, public, local], 0),
+        ([public, private, private, local], 1),
+        ([public, local, local, local], 2),
+    ] {
+        let reach = Reach::with(reviewed.map(String::from), look_up.clone());
+        for (nearness, names) in places.iter().enumerate() {
+            for name in names.iter().flat_map(|it| [it.to_string(), format!("to-{it}")]) {
+                let found = reach.confine(name.clone()).resolve().await;
+                assert_eq!(found.is_ok(), nearness <= nearest, "{name} among {reviewed:?}");
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+#[test]
+#[should_panic(expected = "another private service")] // Open bug 880.
+fn a_move_in_a_private_network_leads_to_no_other_service() {
+    let reach = Reach::new((1..5).map(|host| format!("10.0.0.{host}:1")));
+    assert!(!reach.has([192, 168, 0, 1].into()), "it can lead to another private service");
+}
