@@ -11,6 +11,8 @@ use tokio::sync::OnceCell;
 
 /// Prepared rules that are kept. The oldest make room.
 const PROGRAMS: usize = 8;
+/// How long a block that has overrun its time in the interpreter waits to be timed in compiled code.
+const COMPILING_TIME: Duration = Duration::from_secs(5);
 
 /// Rules that were fetched or are on their way, by hash. Those unused for longest make room.
 #[derive(Default)]
@@ -91,30 +93,46 @@ impl Runner {
         bundle: Bytes,
         time: (Work, u32),
     ) -> Result<Ran, RunError> {
-        Self::within(time, bundle.len(), || {
-            self.run_timed(rules, parent_head, bundle.clone(), time.0.parts)
+        Self::within(rules, time, bundle.len(), || {
+            self.run_plain(rules, parent_head, bundle.clone(), time.0.parts)
         })
     }
 
     pub(crate) fn within<T>(
+        rules: &Rules,
         (work, allowed_ms): (Work, u32),
         bundle_bytes: usize,
-        run: impl Fn() -> Result<(T, Duration), RunError>,
+        run: impl Fn() -> Result<(T, Spent), RunError>,
     ) -> Result<T, RunError> {
         let declared_ms = work.cpu_ms.unwrap_or(u32::MAX).min(allowed_ms);
-        let limit_ms =
-            RunTime::new(declared_ms, bundle_bytes as u32, work.parts).backing_limit_ms();
-        let attempt = || {
-            let (ran, took) = run()?;
-            let took_ms = took.as_millis() as u64;
-            let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms };
-            (took_ms <= limit_ms).then_some(ran).ok_or(too_slow)
-        };
-        match attempt() {
-            // A busy neighbour can spoil one run.
-            Err(RunError::TooSlow { .. }) => attempt(),
-            ending => ending,
+        let time = RunTime::new(declared_ms, bundle_bytes as u32, work.parts);
+        let (ran, took_ms) = Self::measure(rules, time, time.backing_limit_ms(), run)?;
+        let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms };
+        (took_ms <= time.backing_limit_ms()).then_some(ran).ok_or(too_slow)
+    }
+
+    /// What a backer would count against a block, exactly enough to compare it with `limit_ms`.
+    pub(crate) fn measure<T>(
+        rules: &Rules,
+        time: RunTime,
+        limit_ms: u64,
+        run: impl Fn() -> Result<(T, Spent), RunError>,
+    ) -> Result<(T, u64), RunError> {
+        let ms = |time: Duration| time.as_millis() as u64;
+        let counted_ms = |spent: Spent| time.counted_ms(ms(spent.all), ms(spent.counted));
+        let has_code = |it: Sandbox| it.wait_for_code(&sandbox_rules(rules), COMPILING_TIME);
+        let (mut ran, mut spent) = run()?;
+        // Backers have compiled code, and in host functions that is no faster than the interpreter.
+        if (counted_ms(spent)..ms(spent.all)).contains(&limit_ms)
+            && Sandbox::own().is_some_and(has_code)
+        {
+            (ran, spent) = run()?;
         }
+        // A busy neighbour can spoil one run.
+        if counted_ms(spent) > limit_ms {
+            (ran, spent) = run()?;
+        }
+        Ok((ran, counted_ms(spent)))
     }
 
     /// Compiles the rules now, so that their runs' times are true ones. Gives whether that worked.
@@ -130,7 +148,17 @@ impl Runner {
         bundle: Bytes,
         parts: PartCount,
     ) -> Result<(Ran, Duration), RunError> {
-        self.execute(rules, parent_head, bundle, parts, None).map(|(ran, took, _)| (ran, took))
+        self.run_plain(rules, parent_head, bundle, parts).map(|(ran, spent)| (ran, spent.counted))
+    }
+
+    pub(crate) fn run_plain(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        bundle: Bytes,
+        parts: PartCount,
+    ) -> Result<(Ran, Spent), RunError> {
+        self.execute(rules, parent_head, bundle, parts, None).map(|(ran, spent, _)| (ran, spent))
     }
 
     pub(crate) fn execute(
@@ -140,7 +168,7 @@ impl Runner {
         bundle: Bytes,
         parts: PartCount,
         mail: Option<Mail>,
-    ) -> Result<(Ran, Duration, Outbox), RunError> {
+    ) -> Result<(Ran, Spent, Outbox), RunError> {
         let (parts, confined) = (parts.get(), sandbox_rules(rules));
         let (outcome, spent) = if let Some(sandbox) = Sandbox::own() {
             let mut run = match mail {
@@ -157,11 +185,9 @@ impl Runner {
             (outcome, Spent::default())
         };
         match outcome.map_err(|fault| RunError::Fault(fault.to_string()))? {
-            Outcome::Head { head, fuel_used, outbox } => Ok((
-                Ran { head: Head(head), fuel: fuel_used },
-                spent.counted,
-                *outbox.unwrap_or_default(),
-            )),
+            Outcome::Head { head, fuel_used, outbox } => {
+                Ok((Ran { head: Head(head), fuel: fuel_used }, spent, *outbox.unwrap_or_default()))
+            }
             Outcome::Invalid(why @ (Invalid::OutOfFuel | Invalid::Memory)) if parts > 1 => {
                 Err(RunError::Invalid(format!("{why}, of which each part has 1/{parts}")))
             }

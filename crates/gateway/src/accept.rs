@@ -24,8 +24,8 @@ pub(super) const DOUBT_TIME: Duration = Duration::from_secs(5);
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
 /// Refusals that a chain update or a new tip can undo.
-const BY_TERMS: [Code; 4] =
-    [Code::UnknownProducer, Code::Suspended, Code::TooLarge, Code::InvalidBlock];
+const BY_TERMS: [Code; 5] =
+    [Code::UnknownProducer, Code::Suspended, Code::TooLarge, Code::InvalidBlock, Code::TooSlow];
 
 #[derive(Clone)]
 pub(super) struct Post {
@@ -328,11 +328,13 @@ impl Gateway {
     async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
         let (number, Post { bundle, head, work, prepared, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
-        let fits = |Draft { header, .. }: &Draft| {
+        let fits = |Draft { header, chain_updates, .. }: &Draft| {
             header.body.extends(&parent) && header.body.rules == hash
+                // An order may have cut its time.
+                && *chain_updates == Some(terms.chain_updates())
         };
         if let Some(draft) = prepared.filter(fits) {
-            return Ok(draft.built_from(terms));
+            return Ok(draft);
         }
         let (opened, mail) = self.open_post(terms, parent, &bundle, work).await?.unzip();
         let head = match head {

@@ -4,7 +4,11 @@ use super::{DiskError, Gateway, ledger::open_status};
 use lattice_client::{Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, Proof, WINDOW};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The pause before something that must not be given up is tried again.
 const RETRY: Duration = Duration::from_secs(2);
@@ -51,6 +55,7 @@ impl Gateway {
 
     /// An ending that claims nothing stands only once the chain has moved past the block, and the
     /// proof of that is gone. Until then it may still become final, and its number is not free.
+    /// But the chain would never move past a block that is too slow, so that is dropped.
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
@@ -65,6 +70,7 @@ impl Gateway {
             match &ending {
                 Err(Undelivered::Undetermined(_)) => {}
                 Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why, true),
+                Err(Undelivered::TooSlow(_)) if !self.is_undecided(header).await => {}
                 _ => return ending,
             }
             if self.ledger.borrow().has_passed(header) {
@@ -78,6 +84,13 @@ impl Gateway {
             }
             tokio::time::sleep(RETRY).await;
         }
+    }
+
+    /// Whether a current look shows that the block is not included, and still has its place.
+    async fn is_undecided(&self, header: &Header) -> bool {
+        let is_current = self.confirm(Instant::now()).await.is_ok();
+        let ledger = self.ledger.borrow();
+        is_current && !ledger.has_passed(header) && !ledger.has_reached(header.id(), Stage::Saved)
     }
 
     pub(super) fn reach(&self, header: &Header, stage: Stage) {
@@ -220,6 +233,7 @@ pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::RefusedByTerms(reason) | Undelivered::UnknownSigner(reason) => {
             ended(header, Stage::Dropped, reason.clone())
         }
+        Undelivered::TooSlow(_) => ended(header, Stage::Dropped, why.to_string()),
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
         Undelivered::Lapsed => BlockStatus::lapsed(header),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
@@ -234,6 +248,9 @@ fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
         Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_) => {
             ended(header, Stage::Dropped, format!("an ancestor is {why}"))
+        }
+        Undelivered::TooSlow(_) => {
+            ended(header, Stage::Dropped, "an ancestor is too slow for its backers".into())
         }
         Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
             BlockStatus::new(header, Stage::Expired)

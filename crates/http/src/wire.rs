@@ -55,8 +55,9 @@ pub enum Stage {
     Final,
     /// The proof that would say whether it is final has expired. Only a gateway says this.
     Expired,
-    /// A gateway has stopped offering it, since the chain's terms refuse it as it was signed. It may
-    /// still become final: under another producer's key, or after a chain update.
+    /// A gateway has stopped offering it, since the chain's terms refuse it as it was signed, or its
+    /// backers find it too slow. It may still become final: under another producer's key, with faster
+    /// backers, or after a chain update.
     Dropped,
     Refused,
     Invalid,

@@ -35,6 +35,7 @@ use std::{
     env,
     path::PathBuf,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 /// What a worker is called, in its arguments and in the list of processes.
@@ -110,6 +111,12 @@ impl Sandbox {
     /// Says why they stay interpreted.
     pub fn compile(&self, rules: &Rules) -> Result<(), Fault> {
         self.compiled.compile(rules, compiled::MOST_TIME)
+    }
+
+    /// Has rules compiled in the background, unless that has failed. Says whether their code is there
+    /// within `patience`. Only whoever must know a run's true time needs this.
+    pub fn wait_for_code(&self, rules: &Rules, patience: Duration) -> bool {
+        self.compiled.wait_for(rules, patience)
     }
 
     /// Begins a run. It takes a worker from its first step until it ends or is dropped, so the caller

@@ -4,8 +4,8 @@
 //! from a proof, from a check on this machine, or from `faulty + 1` validators.
 
 use super::{Ending, Undelivered};
-use crate::{Client, Code, Draft, Error, RunError, blocking, draft::describes};
-use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, ValidatorIndex};
+use crate::{Client, Code, Draft, Error, RunError, Runner, blocking, draft::describes};
+use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, ValidatorIndex};
 
 /// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
 /// Nothing changes that of a block which has outlived its time or its letters' proofs.
@@ -108,6 +108,24 @@ impl Client {
             Ok(Some(Undelivered::Refused(why)))
         })
         .await
+    }
+
+    /// How the block exceeds the time that it has now, on this machine, if it is known to.
+    pub(super) async fn overrun(&self, draft: &Draft) -> Option<String> {
+        let (header, bundle) = (draft.header.body.clone(), draft.bundle.clone());
+        let terms = self.hasty().certain_chain(&header.chain).await.ok()?;
+        let rules = self.hasty().rules(&header.chain, header.number, header.rules).await.ok()?;
+        let declared_ms = header.time_ms(terms.allowance.reservation.cpu_ms);
+        let time = RunTime::new(declared_ms, header.bundle_bytes, header.parts);
+        let client = self.clone();
+        let (_, took_ms) = blocking(move || {
+            let run = || client.time_block(&rules, &header, bundle.clone());
+            // Backers allow half as much again, but this machine may be faster than theirs.
+            Runner::measure(&rules, time, time.ms, run)
+        })
+        .await
+        .ok()?;
+        (took_ms > time.ms).then(|| format!("take {took_ms} ms here, where it has {declared_ms}"))
     }
 }
 

@@ -62,6 +62,11 @@ pub enum Undelivered {
     /// The proxies in front of its backers do not let it through. This claims nothing either.
     #[error("it may or may not be final: {0}")]
     TurnedAway(String),
+    /// Its backers decline it for its time. This claims nothing either, since faster ones may sign.
+    #[error(
+        "it may or may not be final: {0}; put less work in it, or ask the registrar for more cpu_ms"
+    )]
+    TooSlow(String),
 }
 
 type Ending = Result<Proof, Undelivered>;
@@ -87,9 +92,11 @@ impl Client {
         };
         own.reach(match &ending {
             Ok(_) | Err(Undelivered::Undetermined(_) | Undelivered::TurnedAway(_)) => Fate::Unknown,
-            Err(Undelivered::RefusedByTerms(_) | Undelivered::UnknownSigner(_)) => {
-                Fate::RefusedByTerms
-            }
+            Err(
+                Undelivered::RefusedByTerms(_)
+                | Undelivered::UnknownSigner(_)
+                | Undelivered::TooSlow(_),
+            ) => Fate::RefusedByTerms,
             Err(
                 Undelivered::Refused(_)
                 | Undelivered::Invalid

@@ -14,12 +14,17 @@ use bytes::Bytes;
 use lattice_executor::{Mail, mail::Outbox};
 use lattice_mail::{Envelope, Flaw, Mailbox, Opened};
 use lattice_protocol::{ChainName, ChainProof, Head, Header, PartCount, Rules};
+use lattice_sandbox::Spent;
 use std::time::Duration;
 
 impl From<Flaw> for RunError {
     fn from(flaw: Flaw) -> Self {
         Self::Invalid(flaw.to_string())
     }
+}
+
+fn with_mail(rules: Spent, envelope: &Envelope) -> Spent {
+    [rules, Spent::native(envelope.cost().time())].into_iter().sum()
 }
 
 impl Runner {
@@ -34,7 +39,7 @@ impl Runner {
         parent_head: Head,
         envelope: &Envelope,
         body: &Bytes,
-    ) -> Result<(Ran, Duration, Outbox), RunError> {
+    ) -> Result<(Ran, Spent, Outbox), RunError> {
         let mail = Mail { desk: envelope.desk(), fuel: envelope.cost().fuel() };
         self.execute(rules, parent_head, body.clone(), PartCount::ONE, Some(mail))
     }
@@ -46,10 +51,19 @@ impl Runner {
         parent_head: Head,
         opened: &Opened,
     ) -> Result<(Ran, Duration), RunError> {
-        let (ran, took, outbox) =
+        self.run_with_mail(rules, parent_head, opened).map(|(ran, spent)| (ran, spent.counted))
+    }
+
+    fn run_with_mail(
+        &self,
+        rules: &Rules,
+        parent_head: Head,
+        opened: &Opened,
+    ) -> Result<(Ran, Spent), RunError> {
+        let (ran, spent, outbox) =
             self.run_body(rules, parent_head, &opened.envelope, &opened.body)?;
         opened.envelope.agrees_with(outbox)?;
-        Ok((ran, took + opened.envelope.cost().time()))
+        Ok((ran, with_mail(spent, &opened.envelope)))
     }
 
     /// The same, as [`Self::run_within`].
@@ -61,7 +75,7 @@ impl Runner {
         time: (Work, u32),
     ) -> Result<Ran, RunError> {
         let bytes = opened.envelope.cost().bytes + opened.body.len();
-        Self::within(time, bytes, || self.run_opened(rules, parent_head, opened))
+        Self::within(rules, time, bytes, || self.run_with_mail(rules, parent_head, opened))
     }
 }
 
@@ -73,13 +87,22 @@ impl Client {
         header: &Header,
         bundle: Bytes,
     ) -> Result<Ran, RunError> {
+        Ok(self.time_block(rules, header, bundle)?.0)
+    }
+
+    pub(crate) fn time_block(
+        &self,
+        rules: &Rules,
+        header: &Header,
+        bundle: Bytes,
+    ) -> Result<(Ran, Spent), RunError> {
         if header.mail.is_none() {
-            return self.runner().run_parts(rules, header.parent_head, bundle, header.parts);
+            return self.runner().run_plain(rules, header.parent_head, bundle, header.parts);
         }
         let opened =
             Opened::checked(header, &bundle, rules.limits.fuel, || Runner::uses_mail(rules))?;
         opened.envelope.verify(self.validator_set(), &header.chain)?;
-        Ok(self.runner().run_opened(rules, header.parent_head, &opened)?.0)
+        self.runner().run_with_mail(rules, header.parent_head, &opened)
     }
 
     /// The mailbox after a saved block, from its bundle.

@@ -36,8 +36,8 @@ impl Preparation {
     pub fn with_all(&self, runner: &Runner, letters: Vec<Letter>) -> Result<Prepared, RunError> {
         let Self { rules, parent_head, body, .. } = self;
         let open = Envelope::new(self.mailbox.clone(), self.time_ms, letters);
-        Runner::within((Work::default(), self.cpu_ms), body.len(), || {
-            let (ran, took, outbox) = runner.run_body(rules, *parent_head, &open, body)?;
+        Runner::within(rules, (Work::default(), self.cpu_ms), body.len(), || {
+            let (ran, spent, outbox) = runner.run_body(rules, *parent_head, &open, body)?;
             let mut envelope = open.clone();
             envelope.record(outbox);
             let (cost, bundle, limit) =
@@ -51,7 +51,10 @@ impl Preparation {
                 )));
             }
             let (opened, head) = (Opened::new(&bundle)?, ran.head);
-            Ok((Prepared { bundle, opened, head, at_fault: Vec::new() }, took + cost.time()))
+            Ok((
+                Prepared { bundle, opened, head, at_fault: Vec::new() },
+                super::with_mail(spent, &envelope),
+            ))
         })
     }
 

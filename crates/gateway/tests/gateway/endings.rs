@@ -53,3 +53,18 @@ async fn a_slow_block_that_has_lost_is_refused_while_the_proof_exists() {
 async fn a_slow_block_that_has_won_is_final_while_the_proof_exists() {
     assert_eq!(end_of_a_slow_block(true).await, "final");
 }
+
+/// Bugs 1022 and 1023.
+#[tokio::test]
+async fn a_block_that_its_backers_find_too_slow_is_dropped_and_frees_its_parent() {
+    let validators = Validators::start(4).await;
+    let gateway = validators.gateway().await;
+    let blocks = [gateway.patiently("", "slow").await.1, gateway.patiently("", "child").await.1];
+    validators.script(|_, path| no(Code::TooSlow).filter(|_| path == ["hand-in"]));
+    for block in blocks {
+        let path = format!("/v1/blocks/{}", block["id"].as_str().unwrap());
+        until(async || (gateway.get(&path).await.1["stage"] == "dropped").then_some(())).await;
+    }
+    let (status, light) = gateway.patiently("", "light").await;
+    assert_eq!((status, light["number"].as_u64()), (200, Some(1)));
+}

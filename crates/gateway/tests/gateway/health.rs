@@ -53,3 +53,25 @@ async fn a_blocks_status_names_the_limit_for_which_backers_refuse_it() {
     let names_it = async || gateway.get(&path).await.1["waiting_for"].to_string().contains("4130");
     until(async || names_it().await.then_some(())).await;
 }
+
+/// Bugs 1022 and 1030. Each backer fails once, and is then busy.
+#[tokio::test]
+async fn a_burst_that_failed_runs_have_used_up_does_not_hide_them() {
+    let names = async |code: Code| {
+        let validators = Validators::start(4).await;
+        let failed = parking_lot::Mutex::new(std::collections::BTreeSet::new());
+        validators.script(move |at, path| {
+            (path == ["hand-in"]).then(|| match failed.lock().insert(at) {
+                true => code.because("the cause").into_response(),
+                false => Code::Busy.because("the burst").into_response(),
+            })
+        });
+        let gateway = validators.gateway().await;
+        let (_, posted) = gateway.patiently("", "one").await;
+        let path = format!("/v1/blocks/{}", posted["id"].as_str().unwrap());
+        let words = async || Some(gateway.get(&path).await.1["waiting_for"].to_string());
+        let words = until(async || words().await.filter(|it| it.contains("failed so"))).await;
+        assert!(words.contains("the cause"), "{words}");
+    };
+    tokio::join!(names(Code::TooSlow), names(Code::Unavailable));
+}

@@ -22,7 +22,7 @@ pub(super) fn first_due(module: &Bytes) -> Duration {
 }
 
 /// Expected rules count as interpreted for this many times [`first_due`], which suits slow machines too.
-const ADVANCE: u32 = 3;
+pub(super) const ADVANCE: u32 = 3;
 
 pub(super) struct Entry {
     pub module: blake3::Hash,

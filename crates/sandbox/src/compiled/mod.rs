@@ -16,7 +16,7 @@ use crate::{
     wire::{Answer, Order},
     worker::Worker,
 };
-use book::{Book, State, first_due};
+use book::{ADVANCE, Book, State, first_due};
 use bytes::Bytes;
 use lattice_executor::{Fault, MAX_CODE_BYTES};
 use parking_lot::Mutex;
@@ -62,6 +62,21 @@ impl Compiled {
         if book.expect(all) {
             self.wake(&mut book);
         }
+    }
+
+    pub fn wait_for(self: &Arc<Self>, rules: &Rules, patience: Duration) -> bool {
+        let outcome = || match self.book.lock().entry(rules) {
+            book::Entry { state: State::Native(_), .. } => Some(true),
+            entry => entry.has_failed.then_some(false),
+        };
+        if outcome().is_none() {
+            self.on_interpreted(rules, first_due(&rules.module) * ADVANCE);
+        }
+        let began = Instant::now();
+        while outcome().is_none() && began.elapsed() < patience {
+            thread::sleep(BETWEEN_LOOKS);
+        }
+        outcome() == Some(true)
     }
 
     pub fn on_interpreted(self: &Arc<Self>, rules: &Rules, time: Duration) {

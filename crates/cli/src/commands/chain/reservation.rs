@@ -1,9 +1,9 @@
-use lattice_protocol::{Allowance, Reservation, ValidatorSet};
+use lattice_protocol::{Allowance, Limits, Reservation, ValidatorSet};
 
 /// What a chain reserves of the validators: one mean block in each interval.
 #[derive(clap::Args)]
 pub struct ReservationArgs {
-    /// The most time that one block may take, up to 4000 [default: it follows the fuel, from 800 at the default, and is less if the chain is fast; or as it is now]
+    /// The most time that one block may take, up to 4000 [default: it follows the fuel, from 800 at the default, and is less if the chain is fast; or as it is now. A cut of fuel leaves it]
     #[arg(long, value_name = "MS")]
     cpu_ms: Option<u32>,
     /// The time that its mean block declares [default: the most, or as it is now]
@@ -25,6 +25,9 @@ impl ReservationArgs {
 
     /// What the registrar grants with the rest of `new`. Whatever was at its default under the `old`
     /// allowance follows the new limits and interval.
+    ///
+    /// But the time changes at once, and queued blocks keep their fuel. So it does not fall with the
+    /// fuel, and with the interval only where it is also the mean, which each interval reserves.
     pub fn granted(
         &self,
         set: &ValidatorSet,
@@ -38,8 +41,11 @@ impl ReservationArgs {
         fn follow<T: PartialEq>(now: T, was: T, follows: T) -> T {
             if now == was { follows } else { now }
         }
+        let limits = Limits { fuel: new.limits.fuel.max(old.limits.fuel), ..new.limits };
+        let least_ms = self.or(now).mean_cpu_ms.map_or(0, |_| now.cpu_ms);
+        let cpu_ms = usual(Allowance { limits, ..new }).cpu_ms.max(least_ms);
         self.or(Reservation {
-            cpu_ms: follow(now.cpu_ms, was.cpu_ms, follows.cpu_ms),
+            cpu_ms: follow(now.cpu_ms, was.cpu_ms, cpu_ms),
             mean_bundle_bytes: follow(
                 now.mean_bundle_bytes,
                 was.mean_bundle_bytes,

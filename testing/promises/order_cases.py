@@ -1,0 +1,141 @@
+"""Cases in which a chain's terms meet costly blocks. Each block must become final or free its parent (P54, P106)."""
+
+import collections
+import json
+import struct
+
+from net import HERE, Net, Server, rules
+from postman import until
+
+MODULE = HERE / "hashing.wat"
+QUEUE = 64
+# Each order, with its signer and the stages in which it may leave the queue's blocks.
+FINAL, EITHER = {"final"}, {"final", "dropped"}
+ORDERS = [
+    ("registrar", "limits --fuel 100000", EITHER),
+    ("registrar", "limits --fuel 100000 --from 20", EITHER),
+    ("registrar", "limits --fuel 2000000000", FINAL),
+    ("registrar", "limits --cpu-ms 1", EITHER),
+    ("registrar", "limits --cpu-ms 4000", FINAL),
+    ("registrar", "limits --interval-ms 100 --mean-cpu-ms 400", FINAL),
+    ("registrar", "limits --interval-ms 600000", FINAL),
+    ("registrar", "limits --mean-cpu-ms 1 --mean-bundle-bytes 1", FINAL),
+    ("registrar", "limits --memory-bytes 131072", EITHER),
+    ("registrar", "limits --bundle-bytes 4", EITHER),
+    ("registrar", "limits --burst 256 --module-quota 1000", FINAL),
+    ("registrar", "suspend", FINAL),
+    ("owner", "limits --fuel 100000", EITHER),
+    ("owner", "limits --cpu-ms 1", EITHER),
+    ("owner", "limits --mean-cpu-ms 1 --interval-ms 600000", FINAL),
+    ("owner", "upgrade other.wat", FINAL),
+    ("owner", "upgrade other.wat --from 20", EITHER),
+    ("owner", "producers {a} {b}", FINAL),
+    ("owner", "producers {b}", EITHER),
+]
+
+
+def padded(net: Net, name: str, size: int) -> str:
+    (net.folder / name).write_text(MODULE.read_text().rstrip()[:-1] + f'(data "{"a" * size}"))')
+    return name
+
+
+def taking(net: Net, cpu_ms: int) -> bytes:
+    (net.folder / "measured").write_bytes(struct.pack("<I", 20_000))
+    took_ms = min(json.loads(net.must("chain", "check", MODULE, "measured", "--json"))["cpu_ms"] for _ in range(3))
+    return struct.pack("<II", min(20_000 * cpu_ms // took_ms, 100_000), 0)
+
+
+def post(net: Net, gateway: Server, bundle: bytes, query: str) -> tuple[int, dict[str, str]]:
+    def attempt() -> list[tuple[int, dict[str, str]]]:
+        answer = net.ask(gateway, f"/v1/chains/{gateway.chain}/blocks?{query}", bundle, timeout=70)
+        return [(answer["status"], answer["got"])] * (answer["status"] not in (0, 500, 503))
+
+    return until("the post is answered", attempt)[0]
+
+
+def queue_up(net: Net, gateway: Server, bundle: bytes, count: int) -> list[str]:
+    """The posts name their heads, so the gateway runs no rules."""
+    ids = [rules.ZERO]
+    for number in range(1, count + 1):
+        status, block = post(net, gateway, bundle, f"parent={ids[-1]}&head={number.to_bytes(32, 'little').hex()}")
+        assert status == 200, block
+        ids.append(block["id"])
+    return ids[1:]
+
+
+def order(net: Net, chain: str, signer: str, words: str) -> None:
+    command, *options = words.format(**net.keys).split()
+    done = net.cli("chain", command, chain, *options, "--key", f"{signer}.key")
+    assert done["code"] == 0, done
+
+
+def ends(net: Net, gateway: Server, ids: list[str]) -> collections.Counter[str]:
+    """Waits until all these have ended, and a light block is final after the last of them that is."""
+
+    def stage(block: str) -> str:
+        return str((net.ask(gateway, f"/v1/blocks/{block}?wait_ms=2000")["got"] or {}).get("stage"))
+
+    for block in ids:
+        until(f"{block} has ended", lambda block=block: stage(block) in EITHER, 60)  # type: ignore[misc]
+    stages = collections.Counter(map(stage, ids))
+    status, light = post(net, gateway, bytes(4), "wait=final")
+    assert (status, light["stage"]) == (200, "final") and net.ask(gateway, "/readyz")["status"] == 200, light
+    return stages
+
+
+def against_a_queue(net: Net, orders: list[tuple[str, str, set[str]]], count: int, cpu_ms: int) -> bool:
+    """The queue stands still at first. After the order, the registrar lets it drain as fast as it can."""
+    net.n = 4
+    net.found()
+    bundle, held = taking(net, cpu_ms), []
+    padded(net, "other.wat", 1)
+    for turn, (signer, words, allowed) in enumerate(orders):
+        net.register(chain := f"c{turn}", "--burst", 1, module=str(MODULE), interval_ms=60_000)
+        ids = queue_up(net, gateway := net.gateway(chain), bundle, count)
+        order(net, chain, signer, words)
+        net.ask(gateway, f"/v1/blocks/{ids[-1]}?wait_ms=2000")
+        order(net, chain, "registrar", "limits --interval-ms 100 --mean-cpu-ms 4000 --mean-bundle-bytes 5242880")
+        order(net, chain, "registrar", "resume")
+        order(net, chain, "owner", "producers {a}")
+        print(f"the {signer}'s {words}:", dict(stages := ends(net, gateway, ids)), flush=True)
+        held.append(set(stages) <= allowed)
+        gateway.kill()
+    return all(held)
+
+
+def every_order(net: Net) -> bool:
+    """Each order of the registrar and the owner meets a full queue."""
+    return against_a_queue(net, ORDERS, QUEUE, 120)
+
+
+def cut_time(net: Net) -> bool:
+    """A cut of fuel spares the blocks of the window, and one of time drops those that are too slow (bug 1022)."""
+    return against_a_queue(net, [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1", EITHER)], 10, 250)
+
+
+def cold_gateway(net: Net) -> bool:
+    """A gateway has not compiled its large rules. It refuses a slow block, or drops one that it has not run (bug 1023)."""
+    net.n = 4
+    net.found()
+    net.register("a", "--cpu-ms", 50, module=padded(net, "large.wat", 1_200_000))
+    gateway, bundle = net.gateway("a"), taking(net, 350)
+    status, answer = post(net, gateway, bundle, f"parent={rules.ZERO}")
+    print("the slow block:", status, answer.get("detail"))
+    return (status, answer.get("code")) == (422, "too-slow") and ends(net, gateway, queue_up(net, gateway, bundle, 2)) == {"dropped": 2}
+
+
+def slow_for_a_group(net: Net) -> bool:
+    """Among 61, a group and its spares are less than a third. The gateway then times the block itself, and keeps its word after a restart."""
+    net.n = 61
+    net.found(pace_ms=500)
+    net.register("a", "--cpu-ms", 1, module=str(MODULE))
+    gateway, bundle = net.gateway("a"), taking(net, 200)
+    [block] = queue_up(net, gateway, bundle, 1)
+    reason = until("it has ended", lambda: net.ask(gateway, f"/v1/blocks/{block}")["got"].get("reason"), 60)
+    print(reason)
+    gateway.kill()
+    gateway.start()
+    return " ms here" in reason and ends(net, gateway, [block]) == {"dropped": 1}
+
+
+CASES = every_order, cut_time, cold_gateway, slow_for_a_group
