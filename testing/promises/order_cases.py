@@ -20,7 +20,7 @@ ORDERS = [
     ("registrar", "limits --interval-ms 100 --mean-cpu-ms 400", FINAL),
     ("registrar", "limits --interval-ms 600000", FINAL),
     ("registrar", "limits --mean-cpu-ms 1 --mean-bundle-bytes 1", FINAL),
-    ("registrar", "limits --memory-bytes 131072", EITHER),
+    ("registrar", "limits --memory 131072", EITHER),
     ("registrar", "limits --bundle-bytes 4", EITHER),
     ("registrar", "limits --burst 256 --module-quota 1000", FINAL),
     ("registrar", "suspend", FINAL),
@@ -125,7 +125,7 @@ def cold_gateway(net: Net) -> bool:
 
 
 def slow_for_a_group(net: Net) -> bool:
-    """Among 61, a group and its spares are less than a third. The gateway then times the block itself, and keeps its word after a restart."""
+    """Among 61, a group and its spares are less than a third. The gateway then times the block itself, also after a restart has taken it up again."""
     net.n = 61
     net.found(pace_ms=500)
     net.register("a", "--cpu-ms", 1, module=str(MODULE))
@@ -135,6 +135,7 @@ def slow_for_a_group(net: Net) -> bool:
     print(reason)
     gateway.kill()
     gateway.start()
+    gateway.whole()
     return " ms here" in reason and ends(net, gateway, [block]) == {"dropped": 1}
 
 
