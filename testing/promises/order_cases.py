@@ -110,22 +110,24 @@ def every_order(net: Net) -> bool:
 
 def cut_time(net: Net) -> bool:
     """A cut of fuel spares the blocks of the window, and one of time drops those that are too slow (bug 1022)."""
-    return against_a_queue(net, [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1", EITHER)], 10, 250)
+    orders = [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1", EITHER)]
+    return against_a_queue(net, orders, 10, 250)
 
 
 def cold_gateway(net: Net) -> bool:
-    """A gateway has not compiled its large rules. It refuses a slow block, or drops one that it has not run (bug 1023)."""
+    """A gateway without compiled rules refuses a slow block, or drops one that it has not run (bug 1023)."""
     net.n = 4
     net.found()
     net.register("a", "--cpu-ms", 50, module=padded(net, "large.wat", 1_200_000))
     gateway, bundle = net.gateway("a"), taking(net, 350)
     status, answer = post(net, gateway, bundle, f"parent={rules.ZERO}")
     print("the slow block:", status, answer.get("detail"))
-    return (status, answer.get("code")) == (422, "too-slow") and ends(net, gateway, queue_up(net, gateway, bundle, 2)) == {"dropped": 2}
+    is_refused = (status, answer.get("code")) == (422, "too-slow")
+    return is_refused and ends(net, gateway, queue_up(net, gateway, bundle, 2)) == {"dropped": 2}
 
 
 def slow_for_a_group(net: Net) -> bool:
-    """Among 61, a group and its spares are less than a third. The gateway then times the block itself, also after a restart has taken it up again."""
+    """Among 61, a group and its spares are under a third. The gateway then times the block, also after a restart."""
     net.n = 61
     net.found(pace_ms=500)
     net.register("a", "--cpu-ms", 1, module=str(MODULE))
