@@ -9,7 +9,10 @@ use crate::{
     Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey, ValidatorSet};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -17,10 +20,12 @@ const PAUSE: Duration = Duration::from_millis(100);
 const ASKED: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Whether they are the same bundle on the same parent, and so one block to their producer, whatever
-/// rules, time or parts each was signed with.
+/// Whether they are the same bundle in the same place, and so one block to their producer, whatever
+/// rules, time or parts each was signed with. Their parents may be twins, even with different heads.
 pub(crate) fn are_same(one: &Header, other: &Header) -> bool {
-    (one.parent, one.chunk_root) == (other.parent, other.chunk_root) && are_alike(one, other)
+    let content = |it: &Header| (it.chain.clone(), it.number, it.bundle_bytes, it.chunk_root);
+    let has_other_start = one.parent != other.parent && one.parent_head != other.parent_head;
+    content(one) == content(other) && (has_other_start || are_alike(one, other))
 }
 
 /// Whether they may be, if they are of different epochs. Only other rules give a bundle another result.
@@ -43,6 +48,8 @@ pub struct Crossing {
     asking: Client,
     has_chain: bool,
     final_number: u64,
+    /// Blocks that may have twins, but whose numbers' proofs have expired.
+    unproven: BTreeSet<BlockId>,
     /// From each old id to its twin's.
     pub twins: BTreeMap<BlockId, BlockId>,
 }
@@ -52,7 +59,7 @@ impl Client {
     /// That one is owed, while the closing may have cut the spreading of the other short.
     pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
         let (winner, header) = (&proof.header, header.clone());
-        if are_same(&header, winner) {
+        if are_same(&header, winner) || winner.has_body_of(&header) {
             return Ok(*winner != header);
         }
         if proof.links.is_empty() || !are_alike(&header, winner) {
@@ -78,7 +85,8 @@ impl Client {
             }
         };
         let asking = Self::of_past(self.validator_set().clone());
-        Crossing { client: self, asking, has_chain, final_number, twins: BTreeMap::new() }
+        let (unproven, twins) = Default::default();
+        Crossing { client: self, asking, has_chain, final_number, unproven, twins }
     }
 
     /// Every tip of this epoch is past all that the earlier ones have finalized, so it need not be current.
@@ -134,17 +142,21 @@ impl Crossing {
     }
 
     /// A block that has ended keeps its header, so that its delivery finds that end.
-    async fn header_of(&self, draft: &Draft) -> Result<Header, Error> {
+    async fn header_of(&mut self, draft: &Draft) -> Result<Header, Error> {
         let (old, bundle) = (draft.header.body.clone(), draft.bundle.clone());
         let parent = self.twins.get(&old.parent).copied().unwrap_or(old.parent);
         let validator_set = self.client.validator_set().clone();
         if old.number <= self.final_number {
             let winner = match self.asking.final_block(&old.chain, old.number).await {
-                Err(error) if error.code() == Some(Code::Expired) => return Ok(old),
+                Err(error) if error.code() == Some(Code::Expired) => {
+                    self.unproven.insert(old.id());
+                    return Ok(old);
+                }
                 proof => proof?.header,
             };
-            let is_alike =
-                are_alike(&old, &winner) && [old.parent, parent].contains(&winner.parent);
+            let may_have_parent = [old.parent, parent].contains(&winner.parent)
+                || self.unproven.contains(&old.parent);
+            let is_alike = may_have_parent && (are_alike(&old, &winner) || are_same(&old, &winner));
             let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
             return Ok(blocking(move || Some(winner).filter(is_twin)).await.unwrap_or(old));
         }

@@ -1,7 +1,7 @@
 //! Seeing accepted blocks to their ends.
 
 use super::{DiskError, Gateway, ledger::open_status};
-use lattice_client::{Draft, Progress, Undelivered, against_final};
+use lattice_client::{Code, Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, Proof, WINDOW};
 use std::{
@@ -49,6 +49,7 @@ impl Gateway {
                 self.keep_mail(&proof, &draft.bundle).await;
                 self.insist(header, |disk, header| disk.finalize(header)).await;
             }
+            Err(Undelivered::Orphaned) => self.bury(&header, self.orphans_end(&header).await).await,
             Err(why) => self.bury(&header, why).await,
         }
     }
@@ -91,6 +92,30 @@ impl Gateway {
         let is_current = self.confirm(Instant::now()).await.is_ok();
         let ledger = self.ledger.borrow();
         is_current && !ledger.has_passed(header) && !ledger.has_reached(header.id(), Stage::Saved)
+    }
+
+    /// A block is no orphan if its ancestor has only lost to its own twin. Its bundle can still follow.
+    async fn orphans_end(&self, header: &Header) -> Undelivered {
+        let mut id = header.parent;
+        loop {
+            let known = self.ledger.borrow().status(id);
+            let Some(ancestor) = known.filter(|it| !it.stage.is_dead()) else {
+                return Undelivered::Orphaned;
+            };
+            let has_twin = async {
+                let proof = self.client.final_block(&self.chain, ancestor.number).await?;
+                self.client.is_twin(&ancestor.header, &proof).await
+            };
+            match has_twin.await {
+                Ok(true) => {
+                    let why = format!("block {} is final under another id", ancestor.number);
+                    return Undelivered::RefusedByTerms(why);
+                }
+                Err(error) if error.code() == Some(Code::NotFinal) => id = ancestor.parent,
+                Err(error) if !error.is_lasting() => tokio::time::sleep(RETRY).await,
+                _ => return Undelivered::Orphaned,
+            }
+        }
     }
 
     pub(super) fn reach(&self, header: &Header, stage: Stage) {

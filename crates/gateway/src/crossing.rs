@@ -164,7 +164,8 @@ impl Gateway {
         let may_have_crossed =
             self.client.validator_set().epoch() > 1 && block.stage < Stage::Included;
         let may_have_one = block.chain == self.chain
-            && (may_have_crossed || block.stage == Stage::Expired)
+            && (may_have_crossed || matches!(block.stage, Stage::Expired | Stage::Dropped))
+            && !self.ledger.borrow().status(block.parent).is_some_and(|it| it.stage.is_dead())
             && block.number > 0;
         let (is_due, is_own) = {
             let ledger = self.ledger.borrow();

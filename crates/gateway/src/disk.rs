@@ -319,6 +319,13 @@ pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     })?;
     let mut written = String::new();
     file.read_to_string(&mut written).map_err(at(&path))?;
+    vet_version(root, &written)?;
+    let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
+    file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
+    Ok(file)
+}
+
+fn vet_version(root: &Path, written: &str) -> Result<(), DiskError> {
     if let Some((version, _)) = written.split_once(' ') {
         let version = version.parse::<u64>().unwrap_or(0);
         if FIRST_GATEWAY_DISK.check(version).is_ok() {
@@ -327,9 +334,12 @@ pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
         let known = GATEWAY_DISK.check(version);
         known.map_err(|unknown| DiskError::Version(root.to_owned(), unknown))?;
     }
-    let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
-    file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
-    Ok(file)
+    Ok(())
+}
+
+/// Fails if a gateway's data directory has a format into which this release must not write.
+pub fn vet_format(root: &Path) -> Result<(), DiskError> {
+    vet_version(root, &fs::read_to_string(root.join("owner")).unwrap_or_default())
 }
 
 /// A line of its own, so that a file of JSON stays text.

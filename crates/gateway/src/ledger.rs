@@ -165,12 +165,23 @@ impl Ledger {
         self.final_child(parent).cloned().into_iter().chain(queued).collect()
     }
 
-    /// Whether `parent` may lie below the final tip, with a child that is not known here.
+    /// Whether `parent` may lie below the final tip or be its twin, with a child that is not known
+    /// here as its own.
     pub fn may_lack_child_of(&self, parent: BlockId) -> bool {
         let is_below = |tip: Tip| {
-            tip.id != parent && self.status(parent).map_or(0, |it| it.number) < tip.number
+            let lies_below = |it: BlockStatus| {
+                it.number < tip.number || it.number == tip.number && !it.stage.is_dead()
+            };
+            tip.id != parent && self.status(parent).is_none_or(lies_below)
         };
         self.finalized.is_some_and(is_below) && self.final_child(parent).is_none()
+    }
+
+    /// Its own blocks with this number, queued or ended.
+    pub fn own_at(&self, number: u64) -> Vec<Header> {
+        let queued = self.alive.values().map(|block| &block.header).chain(&self.spares);
+        let all = queued.chain(self.dead.iter().map(|dead| &dead.header));
+        all.filter(|header| header.number == number).cloned().collect()
     }
 
     /// Whether the block has come so far, or has left the queue.

@@ -27,7 +27,7 @@ mod rounds;
 mod routes;
 mod rules;
 
-pub use disk::DiskError;
+pub use disk::{DiskError, vet_format};
 pub use founding::found;
 pub use mail::Senders;
 

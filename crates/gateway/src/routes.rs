@@ -190,6 +190,11 @@ async fn post_block(
             if why.code.is_passing() { in_doubt(&why, status.parent) } else { why }
         })?;
         let twin = twin.ok_or_else(|| Code::Expired.because(status.reason.unwrap_or_default()))?;
+        if options.head.is_some_and(|head| head != twin.header.head) {
+            let id = twin.ruling.block;
+            return Err(Code::WrongParent
+                .because(format!("block {id} is final with the same body, and another head")));
+        }
         status = as_asked(BlockStatus::ruled(&twin), status.replaces.unwrap_or(status.id));
     }
     if status.stage > Stage::Expired {

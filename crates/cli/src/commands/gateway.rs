@@ -78,6 +78,7 @@ fn token(args: &Args) -> anyhow::Result<Option<String>> {
 fn own_token(data: &Path) -> anyhow::Result<String> {
     let path = data.join("token");
     if !path.exists() {
+        lattice_gateway::vet_format(data)?;
         let token = format!("{:032x}\n", rand::random::<u128>());
         lattice_files::make_folder(data)
             .and_then(|()| lattice_files::create(&path, token.as_bytes(), lattice_files::PRIVATE))

@@ -163,3 +163,30 @@ pub fn an_upgrade_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet
         });
     }
 }
+
+/// Bug 1172. The allowance is cut already, but queued blocks were spared.
+pub fn a_cut_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, chain: &str) {
+    let terms = || net.json(&["chain", "show", chain]);
+    let (producer, key) = (text(&terms()["producers"][0]).to_owned(), net.key(chain));
+    let mut turns = 1..;
+    until("the cut loses a race", || {
+        let turn = turns.next().unwrap();
+        let bytes = 9000 - turn as u64;
+        let cut = ["chain", "limits", chain, "--bundle-bytes", &bytes.to_string(), "--key", key];
+        let at_once = [&cut[..], &["--from=1"]].concat();
+        net.prints(&cut);
+        let module = net.file("undercut", &toy::padded(turn, 2000));
+        net.prints(&["chain", "upgrade", chain, &module, "--key", key]);
+        let rival = ["chain", "producers", chain, &producer, "--key", key];
+        let mut rival = net.command(&rival).spawn().unwrap();
+        let raced = net.command(&at_once).output().unwrap();
+        rival.wait().unwrap();
+        let after = terms();
+        let mut spared = after["outgoing"].as_array().into_iter().flatten();
+        let has_lost =
+            spared.any(|it| it["rules"]["limits"]["bundle_bytes"].as_u64().unwrap() > bytes);
+        assert_eq!(raced.status.success(), !has_lost, "{after}");
+        net.prints(&["chain", "upgrade", chain, &module, "--key", key, "--from=1"]);
+        has_lost.then_some(())
+    });
+}

@@ -32,3 +32,14 @@ fn no_other_origin_reads_a_gateway_without_a_token() {
     assert_eq!(read().send().unwrap().status(), 200);
     assert_eq!(read().header("origin", "https://page.example").send().unwrap().status(), 401);
 }
+
+/// Bug 1174.
+#[test]
+fn a_refused_folder_gets_no_token() {
+    let network = Network::found();
+    let data = network.dir.path().join("gateway");
+    std::fs::create_dir_all(&data).unwrap();
+    std::fs::write(data.join("owner"), format!("1 {} toy\n", "0".repeat(64))).unwrap();
+    assert!(!gateway_command(&network, free_address(), &[]).status().unwrap().success());
+    assert_eq!(std::fs::read_dir(data).unwrap().count(), 1);
+}

@@ -5,7 +5,7 @@ use super::{ALONE, Archive, IMPLIED, WHOLE};
 use crate::{Gateway, disk::DiskError, proofs::MOST_KEPT_HEADERS};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use lattice_client::Client;
+use lattice_client::{Client, describes};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{Proof, ValidatorSet};
 use std::{convert::Infallible, ops::Range, time::Duration};
@@ -123,17 +123,25 @@ impl Filler<'_> {
         self.gateway.in_archive(write).await.map(drop)
     }
 
-    /// The gateway's own blocks move from the queue to the archive, so it looks in that order.
+    /// The gateway's own blocks move from the queue to the archive, so it looks in that order. One may
+    /// be there under its twin's id.
     async fn bundle(&self, proof: &Proof) -> Result<Option<Bytes>, Problem> {
-        let header = proof.header.clone();
-        if let Ok(draft) = self.gateway.on_disk(move |disk| disk.load(&header)).await {
-            return Ok(Some(draft.bundle));
+        let own = self.gateway.ledger.borrow().own_at(proof.header.number);
+        for header in [proof.header.clone()].into_iter().chain(own) {
+            let (id, winner) = (header.id(), proof.header.clone());
+            let queued = self.gateway.on_disk(move |disk| disk.load(&header)).await;
+            let find = move |archive: &Archive, network: &_| {
+                let bundle = match queued {
+                    Ok(draft) => Some(draft.bundle),
+                    Err(_) => archive.bundle(network, id)?,
+                };
+                Ok(bundle.filter(|it| id == winner.id() || describes(network, &winner, it)))
+            };
+            if let Some(bundle) = self.gateway.in_archive(find).await? {
+                return Ok(Some(bundle));
+            }
         }
-        let id = proof.ruling.block;
-        match self.gateway.in_archive(move |it, network| it.bundle(network, id)).await? {
-            None => if_kept(self.client.bundle(id).await),
-            kept => Ok(kept),
-        }
+        if_kept(self.client.bundle(proof.ruling.block).await)
     }
 }
 

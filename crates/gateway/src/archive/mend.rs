@@ -76,9 +76,11 @@ impl Archive {
                 self.put_block(&header, &bundle)?;
             }
         }
+        let mut epoch = 0;
         for number in names::<u64>(&source.root.join("final")) {
             let proof = [self, &source].iter().find_map(|it| it.proof(network, number).ok()?);
             if let Some(proof) = proof {
+                epoch = proof.links.iter().map(|it| it.epoch).fold(epoch, u32::max);
                 let bundle = self.bundle(network, proof.ruling.block).ok().flatten();
                 self.put_final(number, bundle.map_or(ALONE, |_| WHOLE), Some(&proof))?;
             }
@@ -86,7 +88,12 @@ impl Archive {
         // A block that was given up may now be proven by its child.
         let mut numbers = self.numbers.lock();
         std::mem::take(&mut numbers.lost).into_iter().for_each(|lost| numbers.done.remove(lost));
-        tracing::info!(folder = %source.root.display(), "the archive has imported all that verifies");
+        if epoch > network.epoch() {
+            // Only an epoch's size verifies its bundles, and each epoch imports anew.
+            tracing::info!(epoch, "the import goes on once the gateway has reached a later epoch");
+        } else {
+            tracing::info!(folder = %source.root.display(), "the archive has imported all that verifies");
+        }
         Ok(())
     }
 }

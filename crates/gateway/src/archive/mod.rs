@@ -5,7 +5,7 @@
 //! | `owner` | the format's version, the network's first genesis and the chain; locked while a gateway runs |
 //! | `blocks/ID3/ID` | a line with the header as JSON, and then the bundle. The block need not be final |
 //! | `final/THOUSANDS/NUMBER.json` | the finality proof. It is written after the block's file |
-//! | `final/THOUSANDS/NUMBER.alone.json` | the proof of a block whose bundle had expired |
+//! | `final/THOUSANDS/NUMBER.alone.json` | the proof of a block whose bundle was not to be had |
 //! | `final/THOUSANDS/NUMBER.implied` | nothing. The proof had expired, but the block is here, and its child names it |
 //! | `import` | another archive, or a link to one, that the operator has put there. It is only read |
 //!
@@ -108,10 +108,9 @@ impl Archive {
         self.root.join(format!("final/{}/{number}.{kind}", number / 1000))
     }
 
-    /// Goes by names alone.
+    /// Goes by names alone. A lone proof does not count, so each start asks for its bundle again.
     fn list(&self) -> Result<Numbers, DiskError> {
-        let (root, mut whole, mut all) =
-            (self.root.join("final"), RangeSet::new(), Numbers::default());
+        let (root, mut done) = (self.root.join("final"), RangeSet::new());
         for folder in fs::read_dir(&root).map_err(at(&root))? {
             let folder = folder.map_err(at(&root))?.path();
             let files = match fs::read_dir(&folder) {
@@ -122,18 +121,12 @@ impl Archive {
                 let name = file.map_err(at(&folder))?.file_name();
                 let parts = name.to_str().and_then(|name| name.split_once('.'));
                 let parts = parts.and_then(|(number, kind)| Some((number.parse().ok()?, kind)));
-                match parts.filter(|&(number, _)| number < u64::MAX) {
-                    Some((number, WHOLE | IMPLIED)) => whole.insert(number..number + 1),
-                    Some((number, ALONE)) => all.note(number, ALONE),
-                    _ => {}
+                if let Some((number, WHOLE | IMPLIED)) = parts.filter(|it| it.0 < u64::MAX) {
+                    done.insert(number..number + 1);
                 }
             }
         }
-        for range in whole {
-            all.lost.remove(range.clone());
-            all.done.insert(range);
-        }
-        Ok(Numbers { is_listed: true, ..all })
+        Ok(Numbers { done, lost: RangeSet::new(), is_listed: true })
     }
 
     /// How many blocks up to `newest` are yet to be fetched, and how many never can be.

@@ -20,7 +20,7 @@ use tempfile::{TempDir, tempdir};
 const HISTORY: &str = "/v1/chains/chain-0/history?bundles=true";
 
 /// A gateway with three blocks in its queue, and the proofs that they will get.
-async fn three_blocks() -> (Arc<Validators>, Gateway, TempDir, Vec<Proof>) {
+pub async fn three_blocks() -> (Arc<Validators>, Gateway, TempDir, Vec<Proof>) {
     let (validators, archive) = (Validators::start(4).await, tempdir().unwrap());
     let folder = Some(archive.path().into());
     let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
@@ -37,7 +37,7 @@ async fn three_blocks() -> (Arc<Validators>, Gateway, TempDir, Vec<Proof>) {
 }
 
 /// The last of `kept` becomes the final tip. All bundles and all other proofs have expired.
-fn keep_only(validators: &Validators, kept: &[Proof]) {
+pub fn keep_only(validators: &Validators, kept: &[Proof]) {
     let (tip, kept) = (kept.last().unwrap().header.tip(), kept.to_vec());
     validators.script(move |_, path| {
         let proof = match path {
@@ -46,6 +46,7 @@ fn keep_only(validators: &Validators, kept: &[Proof]) {
                 kept.iter().find(|it| it.header.number.to_string() == *at)
             }
             ["blocks", ..] => None,
+            ["change", "barred"] => return Some(Json(false).into_response()),
             ["hand-in" | "admission"] => return no(Code::Stale),
             _ => return None,
         };
@@ -170,7 +171,7 @@ fn write_archive(archive: &Path, proofs: &[Proof], bundles: [&str; 3]) {
     }
 }
 
-async fn expect_all_bundles(gateway: &Gateway) {
+pub async fn expect_all_bundles(gateway: &Gateway) {
     settles_with(gateway, 0).await;
     let (blocks, end) = follow(gateway, json!(0)).await;
     let bundles = Vec::from_iter(blocks.iter().map(|it| &it["bundle"]));
@@ -198,11 +199,8 @@ async fn an_import_mends_damage_and_brings_none() {
     assert_eq!(serde_json::from_slice::<Proof>(&proof).unwrap(), proofs[1]);
 }
 
-/// Bug 1200.
-#[tokio::test]
-async fn damage_that_nobody_reads_is_mended_while_validators_have_the_bundle() {
-    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
-    keep_only(&validators, &proofs);
+fn keep_first_bundle(validators: &Validators, proofs: &[Proof]) {
+    keep_only(validators, proofs);
     let first = proofs[0].clone();
     validators.script(move |_, path| match path {
         ["blocks", _] => Some(Json(BlockStatus::ruled(&first)).into_response()),
@@ -210,6 +208,25 @@ async fn damage_that_nobody_reads_is_mended_while_validators_have_the_bundle() {
         ["blocks", _, "ruling"] | [_, _, "final", "1"] => Some(Json(&first).into_response()),
         _ => None,
     });
+}
+
+/// Bug 1170. An import of a damaged bundle leaves such a proof.
+#[tokio::test]
+async fn a_start_asks_again_for_the_bundle_of_a_lone_proof() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_first_bundle(&validators, &proofs);
+    write_archive(archive.path(), &proofs, ["#", "b", "c"]);
+    let whole = archive.path().join("final/0/1.json");
+    fs::rename(&whole, whole.with_extension("alone.json")).unwrap();
+    let folder = Some(archive.path().into());
+    expect_all_bundles(&validators.gateway_with(tempdir().unwrap(), None, folder).await).await;
+}
+
+/// Bug 1200.
+#[tokio::test]
+async fn damage_that_nobody_reads_is_mended_while_validators_have_the_bundle() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_first_bundle(&validators, &proofs);
     expect_mending(&validators, archive.path(), &proofs).await;
 }
 

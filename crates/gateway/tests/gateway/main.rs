@@ -18,3 +18,4 @@ mod rivals;
 mod slow_rules;
 mod stand_in;
 mod strays;
+mod twins;

@@ -1,0 +1,96 @@
+//! A queue whose posts were repeated elsewhere with another stated time, and are final under other ids.
+
+use crate::{
+    archives::{expect_all_bundles, keep_only, three_blocks},
+    stand_in::{Gateway, PRODUCER, Validators, is_look, no, until},
+};
+use lattice_client::{Client, Code, Draft};
+use lattice_protocol::{BlockId, Entry, Header, Proof, SignedHeader, SigningKey};
+use lattice_relay::testing::chain;
+use serde_json::{Value, json};
+
+fn twins_of(validators: &Validators, own: &[Proof]) -> Vec<Proof> {
+    let (mut net, mut twins) = (validators.net(), Vec::<Proof>::new());
+    net.step(&net.commitments_due());
+    for (serial, Proof { header, .. }) in (0..).zip(own) {
+        let parent = twins.last().map_or(BlockId::ZERO, |it| it.ruling.block);
+        let twin = Header { parent, cpu_ms: Some(5), ..header.clone() };
+        net.step(&[Entry::Candidate(Box::new(net.candidate(twin)))]);
+        let ruled = net.approve(serial);
+        twins.push(net.proof(&ruled, 0));
+    }
+    twins
+}
+
+async fn stage_after(gateway: &Gateway, own: &Proof, before: &str) -> Value {
+    let path = format!("/v1/blocks/{}", own.ruling.block);
+    let is_new = |it: &Value| it["stage"].as_str().is_some_and(|stage| stage != before);
+    until(async || Some(gateway.get(&path).await.1).filter(is_new)).await
+}
+
+/// Bug 1161.
+#[tokio::test]
+async fn the_children_of_a_twin_are_dropped_until_they_are_final_too() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    let twins = twins_of(&validators, &own);
+    keep_only(&validators, &twins[..1]);
+    for child in &own[1..] {
+        assert_eq!(stage_after(&gateway, child, "received").await["stage"], "dropped");
+    }
+    keep_only(&validators, &twins);
+    for (child, twin) in own.iter().zip(&twins).skip(1) {
+        let status = stage_after(&gateway, child, "dropped").await;
+        assert_eq!(json!([status["stage"], status["id"]]), json!(["final", twin.ruling.block]));
+    }
+}
+
+/// Bugs 1161 and 1163.
+#[tokio::test]
+async fn an_archive_has_its_own_bundles_under_their_twins_ids() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    keep_only(&validators, &twins_of(&validators, &own));
+    expect_all_bundles(&gateway).await;
+}
+
+/// Bug 1168.
+#[tokio::test]
+async fn a_repeat_on_a_twins_old_id_is_not_called_untaken() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    keep_only(&validators, &twins_of(&validators, &own[..1]));
+    let query = format!("current=true&parent={}", own[0].ruling.block);
+    for block in &own {
+        stage_after(&gateway, block, "received").await;
+    }
+    until(async || (gateway.post(&query, "d").await.0 == 200).then_some(())).await;
+    validators.script(|_, path| no(Code::NotSynced).filter(|_| is_look(path)));
+    assert_eq!(gateway.post(&query, "d").await.0, 500);
+}
+
+/// Bug 1171.
+#[tokio::test]
+async fn a_queue_crosses_onto_the_tips_twin_although_earlier_proofs_have_expired() {
+    let (validators, _gateway, _archive, own) = three_blocks().await;
+    let (twins, key) = (twins_of(&validators, &own), SigningKey::new(&PRODUCER));
+    keep_only(&validators, &twins[1..2]);
+    let mut crossing = Client::new(validators.set.clone()).wait_arrival(&chain(0)).await;
+    let mut parent = None;
+    for (proof, bundle) in own.iter().zip(["a", "b", "c"]) {
+        let header = SignedHeader::new(&validators.set, &key, proof.header.clone());
+        let draft = Draft { header, bundle: bundle.into(), chain_updates: None, key: None };
+        parent = Some(crossing.sign_again(&key, draft).await.header.body.parent);
+    }
+    assert_eq!(parent, Some(twins[1].ruling.block));
+}
+
+/// Bug 1165.
+#[tokio::test]
+async fn the_same_body_in_another_envelope_is_a_twin() {
+    let client = Client::new(Validators::start(4).await.set.clone());
+    let proof: Proof =
+        serde_json::from_str(include_str!("../../../../golden/proofs/full.proof.json")).unwrap();
+    let mut repeat = Header { chunk_root: proof.genesis, ..proof.header.clone() };
+    repeat.mail.as_mut().unwrap().time_ms += 1;
+    assert!(client.is_twin(&repeat, &proof).await.unwrap());
+    repeat.mail.as_mut().unwrap().body = proof.genesis;
+    assert!(!client.is_twin(&repeat, &proof).await.unwrap());
+}
