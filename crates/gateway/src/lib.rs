@@ -22,6 +22,7 @@ mod proofs;
 mod questions;
 mod reads;
 mod recover;
+mod restore;
 mod rhythm;
 mod rounds;
 mod routes;
@@ -133,6 +134,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
+    restore::import(&data, &validator_set, &chain)?;
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
         Ordering::Less => (Client::new(found), Some(client)),

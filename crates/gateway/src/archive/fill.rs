@@ -152,10 +152,17 @@ impl Archive {
         let mut child = self.by_number(network, expired.end)?.map(|kept| kept.header);
         while let Some(id) = child.filter(|_| !expired.is_empty()).map(|it| it.parent)
             && let Some((parent, _)) = self.block(id)?
-            && self.bundle(network, id)?.is_some()
         {
+            let has_bundle = self.bundle(network, id)?.is_some();
             expired.end -= 1;
             self.put_final(expired.end, IMPLIED, None)?;
+            if !has_bundle {
+                tracing::error!(
+                    number = expired.end,
+                    "the archive lacks a bundle that has expired"
+                );
+                self.numbers.lock().note(expired.end, ALONE);
+            }
             child = Some(parent);
         }
         if !expired.is_empty() {

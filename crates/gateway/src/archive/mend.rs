@@ -71,9 +71,13 @@ impl Archive {
         for id in names::<BlockId>(&source.root.join("blocks")) {
             if let Ok(Some((header, _))) = source.block(id)
                 && header.chain == self.chain
-                && let Ok(Some(bundle)) = source.bundle(network, id)
             {
-                self.put_block(&header, &bundle)?;
+                match source.bundle(network, id) {
+                    Ok(Some(bundle)) => self.put_block(&header, &bundle)?,
+                    // Its header may be all that proves its ancestors.
+                    _ if self.block(id)?.is_none() => self.put_block(&header, &[])?,
+                    _ => {}
+                }
             }
         }
         let mut epoch = 0;

@@ -210,6 +210,22 @@ fn keep_first_bundle(validators: &Validators, proofs: &[Proof]) {
     });
 }
 
+/// Bug 1175.
+#[tokio::test]
+async fn a_damaged_bundle_in_an_import_still_proves_its_parent() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs[2..]);
+    write_archive(&archive.path().join("import"), &proofs, ["a", "#", "c"]);
+    for number in [1, 2] {
+        fs::remove_file(archive.path().join(format!("import/final/0/{number}.json"))).unwrap();
+    }
+    let gateway =
+        validators.gateway_with(tempdir().unwrap(), None, Some(archive.path().into())).await;
+    settles_with(&gateway, 1).await;
+    let (blocks, end) = follow(&gateway, json!(0)).await;
+    assert_eq!((blocks.len(), &blocks[0]["bundle"], end), (1, &json!("61"), 410));
+}
+
 /// Bug 1170. An import of a damaged bundle leaves such a proof.
 #[tokio::test]
 async fn a_start_asks_again_for_the_bundle_of_a_lone_proof() {
