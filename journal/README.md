@@ -454,7 +454,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
 | [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | **open** |
 | [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **open** |
-| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | fixed |
+| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
 | [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
 | [900](bug-900-a-restored-chunk-left-unlisted.md) | A new disk could restore a listed chunk and leave it out of its own list. | fixed |
@@ -479,6 +479,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1017](bug-1017-stage-denies-old-block.md) | After a change, the stage of a final block is denied. | fixed |
 | [1018](bug-1018-unread-mail.md) | The inbox and `receive` said that no message waits while payments did. | fixed |
 | [1021](bug-1021-lost-approvals.md) | After 9 s without packets, chains stopped becoming final. | fixed |
+| [1022](bug-1022-a-cut-of-time.md) | An order cut a block's time, and the chain stopped behind its queue. | fixed |
+| [1023](bug-1023-a-cold-gateway.md) | A gateway without compiled rules signed a block that was too slow. | fixed |
 | [1024](bug-1024-raised-mean.md) | A chain stayed stopped after its reservation was raised. | fixed |
 | [1025](bug-1025-hung-worker.md) | One hung worker stopped a gateway without end. | fixed |
 | [1026](bug-1026-backlog.md) | A backlog of payments stopped `receive` for good. | fixed |
@@ -488,7 +490,20 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | **open** |
 | [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | **open** |
 | [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | **open** |
+| [1161](bug-1161-a-twins-children.md) | A twin's children were called orphans. | fixed |
+| [1163](bug-1163-an-archived-twin.md) | An archive denied a bundle that it held under another id. | fixed |
+| [1165](bug-1165-the-same-body.md) | A repeat with another envelope was called expired. | fixed |
+| [1168](bug-1168-a-repeat-on-a-twin.md) | A repeat on a twin's old id was called untaken. | fixed |
+| [1170](bug-1170-an-import-gave-up.md) | An import gave up bundles that validators had. | fixed |
+| [1171](bug-1171-a-late-restore.md) | A late restore deleted queued blocks above the tip. | fixed |
+| [1172](bug-1172-a-cut-like-it.md) | `chain limits --from` exited with 0 although its order lost. | fixed |
+| [1174](bug-1174-a-token-in-a-refused-folder.md) | A refused start wrote its token. | fixed |
+| [1175](bug-1175-an-import-lost-ancestors.md) | One damaged bundle made an import lose its ancestors. | fixed |
+| [1176](bug-1176-a-restore-overwrote-a-block.md) | Restoring a backup overwrote a sound queued block. | fixed |
+| [1177](bug-1177-a-restore-revived-a-token.md) | Restoring a backup brought back a replaced token. | fixed |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | **open** |
 | [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
 | [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **open** |
+| [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
+| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **open** |
