@@ -181,3 +181,15 @@ fn a_forged_or_overlong_statement_is_rejected() {
     let long = net.late(0, &[serial; MAX_LATE + 1]);
     assert!(matches!(rejection(&net, long), Rejection::OutOfRange(_)));
 }
+
+#[test]
+#[should_panic(expected = "a second accusation is open")] // Open bug 1151.
+fn a_lapse_gives_an_accuser_no_second_accusation() {
+    let mut net = Net::new(12, 2);
+    let (slow, other) = (net.include(&chain(0)), net.include(&chain(1)));
+    net.step(&votes(&net, [11], slow, Invalid));
+    net.lapse(slow);
+    assert_eq!(trials(&net), [slow]);
+    let second = net.try_step(&votes(&net, [11], other, Invalid));
+    assert!(second.is_err(), "a second accusation is open");
+}

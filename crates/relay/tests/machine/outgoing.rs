@@ -1,6 +1,6 @@
 //! An order that names no block drops none that was signed before it.
 
-use crate::{convict, entry, rejection};
+use crate::{convict, entry, rejection, votes};
 use lattice_protocol::*;
 use lattice_relay::{
     Refusal, Rejection, State,
@@ -238,4 +238,44 @@ fn a_stall_does_not_end_an_orders_wait() {
     net.state = net.state.apply(&net.validator_set, later_ms, &[]).unwrap().state;
     assert!(waits(&net, 5) > 60_000);
     finalize(&mut net, 0);
+}
+
+/// An upgrade passes three pending blocks, and the first is then dropped.
+fn upgraded_before_a_drop(lapses: bool) -> Net {
+    let mut net = Net::new(12, 1);
+    let pending = [0; 3].map(|variant| include(&mut net, variant));
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    if lapses {
+        net.lapse(pending[0]);
+        for serial in pending {
+            net.step(&votes(&net, net.everyone(), serial, Verdict::Valid));
+        }
+    } else {
+        convict(&mut net, pending[0]);
+    }
+    net
+}
+
+fn assert_upgraded(net: &mut Net) {
+    assert_eq!(net.header(&chain(0), 0).rules, rules(1).hash(), "the upgrade is undone");
+    finalize(net, 1);
+}
+
+#[test]
+#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
+fn an_upgrade_outlasts_a_lapse() {
+    assert_upgraded(&mut upgraded_before_a_drop(true));
+}
+
+#[test]
+#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
+fn an_upgrade_outlasts_an_invalid_block() {
+    assert_upgraded(&mut upgraded_before_a_drop(false));
+}
+
+#[test]
+fn an_upgrade_that_is_ordered_again_after_a_drop_starts_at_once() {
+    let mut net = upgraded_before_a_drop(true);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    assert_upgraded(&mut net);
 }

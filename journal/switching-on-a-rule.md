@@ -1,0 +1,35 @@
+# Switching on a new rule of the relay chain
+
+This is a design. None of it is built or measured.
+
+## The problem
+
+The fixes of bugs [1150](bug-1150-a-drop-undoes-an-upgrade.md) and [1151](bug-1151-a-dispute-on-trial.md) change what `State::apply` does. Operators upgrade one at a time, so two releases run together.
+At the first relay block that meets the new rule, they would compute different states. If neither side is a quorum, the network stops. If one is, the other can no longer follow it.
+A new release that replays stored blocks must also apply the old rule to them.
+
+## The options
+
+| option | for | against |
+|---|---|---|
+| A height or a date in the program | It is simple. | Networks differ in height, and nothing shows that their operators are ready. |
+| New validators refuse to vote for what the new rule forbids. | No state changes. | It can only tighten a rule, so it cannot fix 1150. Old honest leaders lose their views for as long as such an entry is in their pools. |
+| Validators signal in the relay chain, and the rule starts once enough have. | It needs no ceremony. | Old programs reject a new kind of entry, and a count in the state changes its root. The signal itself is a new rule. Liars can signal, so a quorum of signals can still strand a third of the validators. |
+| The genesis names the rules, and a change of the validators switches them. | Every signature covers the genesis, so votes under two sets of rules never mix. Old programs refuse an unknown version at once. | Each switch costs a change, with two validators on each machine for a while. |
+
+The last is the choice. [The formats](../docs/formats.md) already tie the protocol to the genesis's version, and it adds nothing to consensus.
+
+## The steps
+
+1. A release reads versions 2 and 3 of the genesis. Each changed rule asks the validator set for the version. Under version 2, states, encodings and roots stay the same, byte for byte.
+2. Operators and teams install it one at a time. Nothing has changed yet, and they can go back.
+3. The registrar plans a change to a genesis of version 3, which may have the same validators. An old program cannot read that plan, so it cannot take part. A change that lapses leaves the old epoch running.
+4. The new epoch applies the new rules from its first block. Upgrades that it inherits count as named. A plan may never lower the version.
+
+Gateways and verifiers must read version 3 before step 3, since they follow the link to the new genesis.
+
+## What must be tested
+
+- The golden vectors of version 2 pass unchanged, and a mixed network with the programs of 17f47d9e plays both bugs without forking.
+- The tests that are now expected to fail pass under version 3, and keep their present results under version 2.
+- A change to version 3 with one old program among the validators either completes without it or lapses, and loses no block.
