@@ -171,7 +171,7 @@ pub fn a_cut_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, cha
     let mut turns = 1..;
     until("the cut loses a race", || {
         let turn = turns.next().unwrap();
-        let bytes = 9000 - turn as u64;
+        let bytes = 9000 - turn;
         let cut = ["chain", "limits", chain, "--bundle-bytes", &bytes.to_string(), "--key", key];
         let at_once = [&cut[..], &["--from=1"]].concat();
         net.prints(&cut);
