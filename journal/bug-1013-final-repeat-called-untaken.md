@@ -9,3 +9,5 @@
 **The cost.** Some posts that were not taken get 500. Both answers ask for a repeat.
 
 **The test** is `in_an_outage_the_repeat_of_a_final_block_is_not_called_untaken`.
+
+**A wider fix that was taken back.** A second gateway also answers 503 to the repeat of an included block whose header no validator gives. We reproduced that against stand-in validators, and made it 500. But a rival's post then gets 500 too, which `it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post` and the outside check's promise 17 forbid. The 503 speaks only of that one post, and the manual has a team repeat after it, so it stays.

@@ -14,7 +14,7 @@ from acts import bring_back, each
 from capacity_acts import TIMED
 from check import load
 from clients import listen
-from net import LATTICE, Net, Server, at_once, rules  # type: ignore[attr-defined]  # One is testing/outside's.
+from net import Net, Server, at_once, rules  # type: ignore[attr-defined]  # One is testing/outside's.
 
 RULES = "played alive bytes kept history valid no fresh vouched certain minute pending spared events errors included"
 AHEAD = 80  # A gateway takes 78 of these chains' blocks.
@@ -90,7 +90,7 @@ def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int, 
         own = ["--config", f"{old[i].home}/config.toml"] if i in old else ["--key", f"{net.folder}/new{i}/seed.key"]
         if i in members:
             (home := net.folder / f"v{i}e{epoch}").mkdir()
-            command = [LATTICE, *join, *own, "--home", str(home)]
+            command = [net.program, *join, *own, "--home", str(home)]
             port = old[i].port + 100 if i in old and epoch > 2 else 19500 + i  # A card's ports take turns.
             new[i] = Server(net, home.name, port, home, command)
         else:

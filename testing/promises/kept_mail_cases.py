@@ -1,6 +1,9 @@
 """Cases on messages and payments that wait for long. cases.py runs them."""
 
 import copy
+import json
+import os
+import shutil
 import subprocess
 from time import sleep
 from typing import Any
@@ -32,7 +35,7 @@ def hand_over(sender: Chain, receiver: Chain, after: int) -> list[bytes]:
 
 
 def says(bank: Any, code: int, *words: Any) -> str:
-    line = [LATTICE + "-payments", "--ledger", f"{bank.name}.ledger", *map(str, words), *bank.at]
+    line = [bank.net.program + "-payments", "--ledger", f"{bank.name}.ledger", *map(str, words), *bank.at]
     done = subprocess.run(line, cwd=bank.net.folder, capture_output=True, text=True, timeout=100)
     assert done.returncode == code, done
     return done.stderr + done.stdout
@@ -92,11 +95,7 @@ def imported_proof(net: Net) -> bool:
     shop.gateway.kill()
     outlast(net, bank.make(b"it sends nothing"))
     bring_back([shop.gateway])
-    old = dict(enumerate(net.v))
-    new = changes.successor(net, old, [0, 1, 2, 3, 4], 2)
-    each(Server.start, new.values())
-    net.v += new.values()
-    until("it has settled", lambda: changes.has_settled(net, list(old.values())), 150)
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
     until("the old proof no longer counts", lambda: shop.peer("bank")["ready"] == 0)
     sleep(2)  # The two gateways read the time apart.
     assert hand_over(bank, shop, 0) == [b"payment"]
@@ -191,4 +190,102 @@ def idle_mailbox(net: Net) -> bool:
     return got.status == 200 and bank.make(b"")["number"] == 2 and bank.peer("shop")["sent"] == 1
 
 
-CASES = queued_mail, foreign_mail, imported_proof, wrong_payee, unread_mail, backlog, idle_mailbox
+def change_validators(net: Net, old: dict[int, Server], members: list[int], epoch: int) -> dict[int, Server]:
+    new = changes.successor(net, old, members, epoch)
+    each(Server.start, new.values())
+    net.v += new.values()
+    until("it has settled", lambda: changes.has_settled(net, list(old.values())), 150)
+    for server in new.values():
+        [server.data] = server.home.glob("data*")
+    return new
+
+
+def mailboxes(server: Server) -> list[bytes]:
+    return [it.read_bytes() for it in sorted(server.data.glob("mailboxes/" + "?" * 64))]
+
+
+def has_inherited_a_proof(server: Server) -> bool:
+    return any(json.loads(it.read_text())["tips"] for it in server.data.glob("inherited.json"))
+
+
+def inherited_mailbox(net: Net) -> bool:
+    """An idle chain's mailbox outlasts damage, every disk, and two changes of the validators (bug 1220)."""
+    begin(net)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(b"")
+    until("an earlier one is kept", lambda: all(map(mailboxes, net.v)))
+    outlast(net, bank.make(sending([("shop", b"payment")])))
+    bank.gateway.wipe()
+    validators, [kept] = dict(enumerate(net.v)), mailboxes(net.v[0])
+    for server in net.v:
+        server.wipe()
+        server.start()
+        assert server.whole() and mailboxes(server) == [kept]
+    for epoch in (2, 3):
+        old, validators = validators, change_validators(net, validators, [0, 1, 2, 2 + epoch], epoch)
+        until("it is inherited", lambda: all(mailboxes(it) == [kept] for it in net.v[-4:]))
+        until("so is the tip's proof", lambda: all(map(has_inherited_a_proof, net.v[-4:])))
+        each(Server.wipe, old.values())
+    validators[0].damage("flip", "mailboxes/*")
+    until("it is mended", lambda: mailboxes(validators[0]) == [kept])
+    validators[1].wipe()
+    validators[1].start()
+    assert validators[1].whole() and mailboxes(validators[1]) == [kept]
+    shutil.copy(validators[0].home / "genesis.json", net.genesis)
+    bring_back([bank.gateway])
+    until("the gateway has it", (bank.gateway.data / "mail/mailbox").exists)
+    return bool(bank.make(b"")["number"] == 3 and bank.peer("shop")["sent"] == 1)
+
+
+def crossing_mail(net: Net) -> bool:
+    """A final block's letters cannot be written before the gateway follows a change, and it then dies (bug 1222)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(b"")
+    until("its mailbox is written", (bank.gateway.data / "mail/mailbox").exists)
+    (obstacle := bank.gateway.data / "mail/out").touch()
+    last = bank.make(sending([("shop", b"payment")]))
+    new = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    until("its old queue is gone", lambda: not list(bank.gateway.data.glob("queue/*")))
+    bank.gateway.kill()
+    obstacle.unlink()
+    path = f"/v1/blocks/{last['id']}/bundle"
+    until("the bundle has expired", lambda: all(net.ask(v, path)["status"] == 410 for v in new.values()), 200)
+    bring_back([bank.gateway])
+    return hand_over(bank, shop, 0) == [b"payment"]
+
+
+def slips(net: Net) -> bool:
+    """No command writes its output over a key or a ledger, and each still replaces its own (bug 1221)."""
+    begin(net, 86400)
+    east, _ = two_banks(net)
+    block = east.command("transfer", "--from", "ann.key", "--to", "bob.key", "--amount", 5, *east.at)
+    net.register("plain")
+    (net.folder / "body").write_bytes(b"\0\0body")
+    sealing = os.environ | {"LATTICE_PASSPHRASE": "open sesame"}
+    subprocess.run([LATTICE, "keygen", "sealed.key"], cwd=net.folder, env=sealing, check=True, capture_output=True)
+    lines = [
+        ["rules"],
+        ["prove", block["id"], "--out"],
+        [*remit("bob.key", 7), "--out"],
+        ["fetch", block["id"], "--genesis", net.genesis, "--out"],
+        ["submit", "plain", "body", "--key", "a.key", "--genesis", net.genesis, "--proof"],
+    ]
+    for line in lines:
+        program = [LATTICE] if "--genesis" in line else [LATTICE + "-payments", "--ledger", "east.ledger"]
+        for name in ("cy.key", "east.ledger", "b.key", "sealed.key", "v0/validator.key", "output", "output"):
+            before = name == "output" or (net.folder / name).read_bytes()
+            words = [*program, *map(str, line), name, *(east.at if line[0] == "prove" else ())]
+            done = subprocess.run(words, cwd=net.folder, capture_output=True, text=True, timeout=100)
+            if name == "output":
+                assert done.returncode == 0, done
+            else:
+                assert (net.folder / name).read_bytes() == before, f"{line} has overwritten {name}"
+                assert done.returncode == 1 and "never overwritten" in done.stderr, done
+    return bool(net.ask(net.v[0], "/v1/chains/plain")["got"]["included"]["number"] == 2)
+
+
+CASES = (
+    *(queued_mail, foreign_mail, imported_proof, wrong_payee, unread_mail, backlog),
+    *(idle_mailbox, inherited_mailbox, crossing_mail, slips),
+)

@@ -11,7 +11,7 @@ from time import sleep
 
 import changes
 from acts import bring_back, each
-from net import LATTICE, Server, at_once
+from net import Server, at_once
 from postman import ZERO, Chain, head_after, order, sending, streams, until
 
 
@@ -68,7 +68,7 @@ class Bank:
         self.at = "--chain", name, "--gateway", f"http://{net.host}:{self.chain.gateway.port}"
 
     def command(self, *words, life_s=100):
-        line = [LATTICE + "-payments", "--json", "--ledger", f"{self.name}.ledger", *map(str, words)]
+        line = [self.net.program + "-payments", "--json", "--ledger", f"{self.name}.ledger", *map(str, words)]
         try:
             done = subprocess.run(line, capture_output=True, cwd=self.net.folder, timeout=life_s)
         except subprocess.TimeoutExpired:
@@ -105,7 +105,7 @@ def haunt(net, chain, to):
 
 def make_people(net):
     for words in [("rules", "--partners", "partners.wasm"), *(("keygen", person) for person in Bank.PEOPLE)]:
-        subprocess.run([LATTICE + "-payments", *words], cwd=net.folder, check=True, capture_output=True)
+        subprocess.run([net.program + "-payments", *words], cwd=net.folder, check=True, capture_output=True)
 
 
 def open_banks(net):
@@ -190,7 +190,9 @@ def mail_outlives(net):
     assert wiped.insist("/inbox", letter).json() == {"from": "idle", "first": 0, "next": 11}
     takes(wiped, 0, b"abcdefghijk")
 
-    net.step("the sender loses its disk too")
+    net.step("the sender loses its disk too, and all validators lose its mailbox at once")
+    copies = [folder for it in old.values() for folder in it.home.glob("data*/mailboxes")]
+    each(Server.pause, old.values()), each(shutil.rmtree, copies), each(Server.resume, old.values())
     idle.gateway.wipe(), bring_back([idle.gateway])
     idle.insist("/prepare", b"", 410, "post that bundle")
     idle.insist(f"/blocks?parent={last['parent']}", bundle)

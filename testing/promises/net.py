@@ -275,6 +275,7 @@ class Net:
         self.file, self.lock, self.began = open(folder / "record.jsonl", "w"), threading.Lock(), time.monotonic()
         self.v, self.gateways, self.chains, self.liars, self.wires, self.far = [], [], [], [], None, None
         self.gateway_ports = itertools.count(18200)
+        self.program = LATTICE
         self.env = {}  # For servers and commands.
         self.others = []  # Floods and lying servers.
         self.saved, self.saved_at, self.over, self.skipped_s = [], {}, threading.Event(), 0
@@ -354,7 +355,7 @@ class Net:
             pass
 
     def must(self, *arguments):
-        done = subprocess.run([LATTICE, *map(str, arguments)], capture_output=True, text=True, timeout=max(120, 5 * self.n), cwd=self.folder)
+        done = subprocess.run([self.program, *map(str, arguments)], capture_output=True, text=True, timeout=max(120, 5 * self.n), cwd=self.folder)
         if done.returncode:
             raise RuntimeError(f"{arguments}: {done.stderr}")
         return done.stdout.strip()
@@ -362,7 +363,7 @@ class Net:
     def cli(self, *arguments, timeout=60, genesis=None, **notes):
         """A client's command, on the record."""
         arguments, t0 = list(map(str, arguments)), self.now()
-        command = [*TIED, LATTICE, *arguments, "--json", "--genesis", genesis or self.genesis]
+        command = [*TIED, self.program, *arguments, "--json", "--genesis", genesis or self.genesis]
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, cwd=self.folder, env={**os.environ, **self.env})
             got = json.loads(done.stdout.splitlines()[-1]) if done.stdout.strip() else None
@@ -408,13 +409,13 @@ class Net:
                 peers = "".join(f'{j} = "{self.host}:{17800 + seats[j]}"\n' for j in everyone if i != j)
             config.write_text(f"checkers = {self.checkers}\nthreads = 2\n{config.read_text()}\n[peers]\n{peers}")
             routes += relayed
-            command = [LATTICE, "validator", "--config", str(config)]
+            command = [self.program, "validator", "--config", str(config)]
             if i in self.liars or lies:
                 (home / "clock").write_text("0")
                 attack = dict(from_ms=0, behaviours=liars[i]) if i in self.liars else None
                 orders = dict(attack=attack, allies=self.liars, lies=lies, strikes=[], clock=str(home / "clock"))
                 (home / "orders.json").write_text(json.dumps(orders))
-                command = [LATTICE + "-rogue", "--orders", str(home / "orders.json"), *command[2:]]
+                command = [self.program + "-rogue", "--orders", str(home / "orders.json"), *command[2:]]
             self.v.append(Server(self, f"v{i}", 18100 + seat, home, command))
         self.honest = [v for i, v in enumerate(self.v) if i not in self.liars]
         self.add("setup", act=self.act, seed=self.seed, n=self.n, liars=self.liars, retention_s=self.retention_s, genesis=json.dumps(genesis))
@@ -466,7 +467,7 @@ class Net:
         name = f"g-{chain}" + (f"-{key}" if key != "a" else "")
         home, port = self.folder / name, next(self.gateway_ports)
         home.mkdir()
-        command = [LATTICE, "gateway", "--genesis", self.genesis, "--chain", chain, "--key", str(self.folder / f"{key}.key"), *options]
+        command = [self.program, "gateway", "--genesis", self.genesis, "--chain", chain, "--key", str(self.folder / f"{key}.key"), *options]
         server = Server(self, name, port, home, command + ["--data", str(home / "data"), "--listen", f"{self.host}:{port}"])
         server.chain = chain
         self.gateways.append(server)

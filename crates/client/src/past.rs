@@ -83,7 +83,7 @@ impl Client {
     }
 
     /// A client of the epoch before, while that serves.
-    async fn earlier(&self) -> Result<Option<Self>, Error> {
+    pub async fn earlier(&self) -> Result<Option<Self>, Error> {
         if matches!(*self.0.earlier.lock(), Earlier::Unasked) {
             self.ask_about_earlier().await?;
         }

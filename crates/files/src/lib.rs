@@ -1,7 +1,10 @@
 //! Files that appear whole or not at all, and text as people save it.
 
+mod output;
 #[cfg(feature = "testing")]
 pub mod testing;
+
+pub use output::{check_output, write_output};
 
 use std::{
     fs::{self, File, Permissions},

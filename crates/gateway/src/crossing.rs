@@ -4,9 +4,8 @@
 //! signed again into a folder `epoch-N` of the data directory, which appears whole or not at all.
 //! Another `Gateway` starts on that, and takes over the requests that are under way.
 //!
-//! A gateway that has lost its disk does not look in the old epoch for blocks that were stored and
-//! never included, so those must be posted again. It finds a final twin only while that bundle and
-//! the old header are kept.
+//! A gateway that has lost its disk finds a final twin only while that bundle and the old header are
+//! kept.
 
 use super::{DiskError, Error, Gateway, archive::or_network, founding, leftovers};
 use async_trait::async_trait;
@@ -36,6 +35,8 @@ pub(super) struct Epoch {
     folder: PathBuf,
     /// From the ids that blocks had in earlier epochs to those that they have here.
     pub twins: BTreeMap<BlockId, BlockId>,
+    /// From twins that are not queued yet to the ids under which an earlier epoch holds them.
+    pub originals: parking_lot::Mutex<BTreeMap<BlockId, BlockId>>,
     next: watch::Sender<Option<Arc<Gateway>>>,
 }
 
@@ -47,7 +48,12 @@ impl Epoch {
             json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
         };
         let twins = twins.map_err(|error| DiskError::Io(path, error))?;
-        Ok(Self { folder: folder.into(), twins, next: watch::Sender::default() })
+        Ok(Self {
+            folder: folder.into(),
+            twins,
+            originals: Default::default(),
+            next: watch::Sender::default(),
+        })
     }
 
     /// The text of the file of twins, once those of `crossing` have joined them.
@@ -108,8 +114,12 @@ impl Gateway {
         let all = leftovers::list(data, &new, &chain).await?;
         let (own, mut drafts) = (self.client.validator_set().epoch(), Vec::new());
         for file in &all {
-            if !file.is_at_home(&self.epoch.folder, own) && !file.ended_before(own, &dead) {
+            let is_at_home = file.is_at_home(&self.epoch.folder, own);
+            if !is_at_home && !file.ended_before(own, &dead) {
                 drafts.push(file.load().await?);
+            } else if is_at_home && !headers.contains(&file.header) {
+                // A final block's file stays in the queue until its letters are written.
+                self.keep_unproven(&BlockStatus::new(&file.header, Stage::Final)).await;
             }
         }
         for header in headers {

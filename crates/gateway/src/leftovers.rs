@@ -20,7 +20,7 @@ use std::{
 /// A sound file of a queue.
 pub(crate) struct Queued {
     path: PathBuf,
-    header: Header,
+    pub header: Header,
     /// The one that it was signed for.
     epoch: u32,
 }

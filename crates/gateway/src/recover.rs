@@ -11,6 +11,7 @@
 //! Of several siblings any will do, since the relay chain decides between them. A block under a
 //! retired key holds no place, just as when it is dropped.
 
+mod earlier;
 mod lists;
 pub(crate) mod strays;
 
@@ -113,7 +114,8 @@ impl Gateway {
             self.change(|ledger| ledger.flawed.insert(header.id()));
             Ok(None)
         };
-        let bundle = match self.client.bundle(header.id()).await {
+        let stored_as = self.epoch.originals.lock().get(&header.id()).copied();
+        let bundle = match self.client.bundle(stored_as.unwrap_or(header.id())).await {
             // A denial is the word of a third and one.
             Err(error) if error.code() == Some(Code::InvalidBlock) => return flawed(),
             Err(error) if error.is_lasting() => return Ok(None),

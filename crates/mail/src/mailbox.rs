@@ -32,6 +32,9 @@ pub struct Mailbox {
 }
 
 impl Mailbox {
+    /// No encoding is longer: a row has a name, two counts, and a hash for each bit of one of them.
+    pub const MOST_BYTES: usize = MOST_ROWS * (128 + 64 * 32);
+
     /// What headers have of it.
     pub fn root(&self) -> Digest {
         if *self == Self::default() {

@@ -143,6 +143,7 @@ impl DataDir {
             STORES.iter().chain(&RECORD_OF_VOTES).any(|(own, _)| *own == store)
                 || ["ballast", "compiled", "inherited.json", crate::moves::FILE].contains(&name)
                 || number_of_start(name).is_some()
+                || name == crate::api::MAILBOXES
         })
     }
 

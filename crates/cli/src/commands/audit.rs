@@ -64,6 +64,6 @@ pub fn write(path: Option<&Path>, text: String) -> anyhow::Result<()> {
     let Some(path) = path else { return Ok(()) };
     let written = fs::create_dir_all(lattice_files::folder_of(path));
     written
-        .and_then(|()| fs::write(path, text))
+        .and_then(|()| lattice_files::write_output(path, text.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -35,7 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let mut stdout = std::io::stdout();
             return Ok(stdout.write_all(&bytes).and_then(|()| stdout.flush())?);
         };
-        std::fs::write(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        lattice_files::write_output(path, &bytes)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         output.print(
             &json!({"id": args.id, "bytes": bytes.len(), "file": path}),
             format_args!("wrote {} verified bytes to {}", bytes.len(), path.display()),

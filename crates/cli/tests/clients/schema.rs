@@ -58,7 +58,7 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                 path.replace("{number}", "1").replace("{height}", "1").replace("{to}", chain);
             let path = path.replace("/headers", "/headers?from=1");
             let named = format!("/barred?chain={chain}&block={}", text(&block["id"]));
-            let path = path.replace("/barred", &named);
+            let path = path.replace("/barred", &named).replace("{root}", text(&block["id"]));
             if path.ends_with("/events") {
                 assert!(
                     item["get"]["responses"]["200"]["content"]["text/event-stream"].is_object()
@@ -73,11 +73,12 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
             }
             if item.get("get").is_some() {
                 let answer = get(server, &path);
-                assert_eq!(
-                    answer.status,
-                    if path == "/v1/admission" { 400 } else { 200 },
-                    "{path}"
-                );
+                let expected = match &**template {
+                    "/v1/admission" => 400,
+                    "/v1/mailboxes/{root}" => 410,
+                    _ => 200,
+                };
+                assert_eq!(answer.status, expected, "{path}");
                 check(&document, &item["get"], &answer, &path);
             }
         }

@@ -1,7 +1,9 @@
 //! Messages between chains, for a producer. `letters` finds a sender's letters, `renewal` gives them
-//! proofs that still count, and `prepare` puts them into an envelope.
+//! proofs that still count, and `prepare` puts them into an envelope, which begins with what
+//! `mailboxes` finds.
 
 mod letters;
+mod mailboxes;
 mod prepare;
 mod renewal;
 
@@ -9,10 +11,10 @@ pub use letters::Cursor;
 pub use prepare::{Preparation, Prepared};
 pub use renewal::Shelf;
 
-use crate::{Client, Code, Error, Ran, RunError, Runner, Work, blocking, sizes::Size};
+use crate::{Client, Error, Ran, RunError, Runner, Work, blocking, sizes::Size};
 use bytes::Bytes;
 use lattice_executor::{Mail, mail::Outbox};
-use lattice_mail::{Envelope, Flaw, Mailbox, Opened};
+use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{ChainName, ChainProof, Head, Header, PartCount, Rules};
 use lattice_sandbox::Spent;
 use std::time::Duration;
@@ -103,27 +105,6 @@ impl Client {
             Opened::checked(header, &bundle, rules.limits.fuel, || Runner::uses_mail(rules))?;
         opened.envelope.verify(self.validator_set(), &header.chain)?;
         self.runner().run_with_mail(rules, header.parent_head, &opened)
-    }
-
-    /// The mailbox after a saved block, from its bundle.
-    pub async fn mailbox(&self, header: &Header) -> Result<Mailbox, Error> {
-        if header.mail.is_none() {
-            return Ok(Mailbox::default());
-        }
-        let bundle = self.bundle(header.id()).await.map_err(|error| match error.code() {
-            Some(Code::Expired | Code::NoRecord) => Code::Expired
-                .because(format!(
-                    "the chain's mailbox was in the bundle of its block {}, which has expired; post \
-                     that bundle to the gateway again, or restore the folder `mail` in its directory",
-                    header.number
-                ))
-                .into(),
-            _ => error,
-        })?;
-        let opened = blocking(move || Opened::new(&bundle)).await;
-        Ok(opened
-            .map_err(|flaw| Code::WrongParent.because(format!("the parent is invalid: {flaw}")))?
-            .mailbox)
     }
 
     /// The time of a final relay block, of height `least` or later.

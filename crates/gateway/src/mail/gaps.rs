@@ -25,10 +25,18 @@ impl Gateway {
     }
 
     pub(super) async fn keep_tip(&self, tip: u64) -> Result<(), Problem> {
-        if tip > self.office.held.borrow().number {
-            self.fetch_and_keep(tip).await?;
+        if tip <= self.office.held.borrow().number {
+            return Ok(());
         }
-        Ok(())
+        match self.fetch_and_keep(tip).await {
+            Err(Problem { code: Code::Expired | Code::NoRecord, .. }) => {
+                let header = self.due_proof(tip).await?.header;
+                let mailbox = self.questions.client.mailbox(&header).await?;
+                self.keep_block(tip, Vec::new(), mailbox).await;
+                Ok(())
+            }
+            kept => kept.map(drop),
+        }
     }
 
     /// The final tip's number, once it is above `number`.
@@ -88,7 +96,7 @@ impl Gateway {
 }
 
 impl super::Held {
-    fn has_seen(&self, block: u64) -> bool {
+    pub(super) fn has_seen(&self, block: u64) -> bool {
         let is_filed = || self.sent.values().any(|blocks| blocks.contains_key(&block));
         block <= self.number && (self.seen.contains(&block) || is_filed())
     }

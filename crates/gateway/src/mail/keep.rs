@@ -10,7 +10,7 @@ use lattice_http::{
     Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_mail::{Finality, Opened, Pile};
+use lattice_mail::{Finality, Mailbox, Opened, Pile};
 use lattice_protocol::{BlockId, ChainName, Proof, Tip};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -32,7 +32,13 @@ impl Gateway {
             let letter = |to: &ChainName| Some((to.clone(), opened.letter(to, finality.clone())?));
             Some((opened.envelope.receivers().filter_map(letter).collect::<Sent>(), opened.mailbox))
         };
-        let Some(kept) = blocking(open).await.map(Arc::new) else { return };
+        let Some((sent, mailbox)) = blocking(open).await else { return };
+        self.keep_block(number, sent, mailbox).await;
+        self.office.change(|held| held.seen.insert(number));
+    }
+
+    pub(super) async fn keep_block(&self, number: u64, sent: Sent, mailbox: Mailbox) {
+        let kept = Arc::new((sent, mailbox));
         self.insist((self.office.clone(), number, kept.clone()), |disk, (office, number, kept)| {
             office.given().0.keep_block(disk, *number, &kept.1, &kept.0)
         })
@@ -40,7 +46,6 @@ impl Gateway {
         let (store, mut taken) = (&self.office.given().0, Vec::new());
         self.office.change(|held| {
             held.note_sent(number, &kept.0);
-            held.seen.insert(number);
             if number > held.number {
                 (held.number, held.mailbox) = (number, kept.1.clone());
             }
@@ -58,14 +63,15 @@ impl Gateway {
         _ = self.on_disk(move |disk| taken.iter().try_for_each(|path| disk.remove(path))).await;
     }
 
-    /// A repeat of the chain's final tip brings back a mailbox that was lost.
+    /// A repeat of the chain's final tip brings back its mailbox and its letters, if they were lost.
     pub(crate) async fn restore_mail(
         &self,
         block: &BlockStatus,
         bundle: &Bytes,
     ) -> Result<(), Problem> {
-        let is_lacking =
-            block.header.mail.is_some() && block.number > self.office.held.borrow().number;
+        let lacks =
+            |held: &super::Held| block.number >= held.number && !held.has_seen(block.number);
+        let is_lacking = block.header.mail.is_some() && lacks(&self.office.held.borrow());
         let (header, posted) = (block.header.clone(), bundle.clone());
         let fits = move || Opened::checked(&header, &posted, u64::MAX, || true).is_ok();
         if is_lacking && block.stage == Stage::Final && blocking(fits).await {

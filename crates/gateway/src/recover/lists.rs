@@ -3,7 +3,7 @@
 use super::RETRY;
 use crate::{Gateway, ledger::waits_for};
 use futures::{StreamExt, stream::FuturesUnordered};
-use lattice_client::wire::ChainInfo;
+use lattice_client::{Client, wire::ChainInfo};
 use lattice_protocol::{BlockId, SignedHeader, ValidatorIndex};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
@@ -32,22 +32,31 @@ impl Gateway {
         }
         let lists = "a quorum of validators with whole disks to list the blocks that they hold";
         self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
-        self.list_held(terms).await
+        let (own, twins) =
+            tokio::join!(self.list_held(&self.client, terms), self.held_twins(terms));
+        let new = Vec::from_iter(twins.into_iter().filter(|twin| !own.contains(twin)));
+        [own, new].concat()
     }
 
-    pub(super) async fn list_held(&self, terms: &ChainInfo) -> Vec<SignedHeader> {
-        let (thresholds, signed) = (self.client.validator_set().thresholds(), Signed::default());
-        let lists = thresholds.indices().map(|at| self.list_at(at, terms, &signed));
+    pub(super) async fn list_held(&self, epoch: &Client, terms: &ChainInfo) -> Vec<SignedHeader> {
+        let (thresholds, signed) = (epoch.validator_set().thresholds(), Signed::default());
+        let lists = thresholds.indices().map(|at| self.list_at(epoch, at, terms, &signed));
         FuturesUnordered::from_iter(lists).take(thresholds.quorum()).count().await;
         signed.into_inner().into_values().collect()
     }
 
     /// Reads one validator's list to its end. A liar's need not have one.
-    async fn list_at(&self, at: ValidatorIndex, terms: &ChainInfo, signed: &Signed) {
+    async fn list_at(
+        &self,
+        epoch: &Client,
+        at: ValidatorIndex,
+        terms: &ChainInfo,
+        signed: &Signed,
+    ) {
         let mut start = (terms.finalized.number, None);
         loop {
             let mut end = None;
-            for header in self.page_at(at, start).await {
+            for header in self.page_at(epoch, at, start).await {
                 let (number, id) = (header.body.number, header.body.id());
                 let is_new =
                     number > start.0 || number == start.0 && start.1.is_some_and(|past| id > past);
@@ -57,7 +66,7 @@ impl Gateway {
                 end = end.max(Some((number, Some(id))));
                 if terms.producers.contains(&header.key) && !signed.lock().contains_key(&id) {
                     // A liar gets one forgery checked.
-                    let Ok(()) = header.check(self.client.validator_set()) else { return };
+                    let Ok(()) = header.check(epoch.validator_set()) else { return };
                     signed.lock().insert(id, header);
                 }
             }
@@ -68,13 +77,14 @@ impl Gateway {
 
     async fn page_at(
         &self,
+        epoch: &Client,
         at: ValidatorIndex,
         (after, past): (u64, Option<BlockId>),
     ) -> Vec<SignedHeader> {
         let past = past.map(|id| format!("&past={id}")).unwrap_or_default();
         let path = format!("/v1/chains/{}/held?after={after}{past}", self.chain);
         loop {
-            let json = self.client.get_bytes(at, &path, PAGE_BYTES, PAGE_TIME).await;
+            let json = epoch.get_bytes(at, &path, PAGE_BYTES, PAGE_TIME).await;
             if let Some(page) = json.ok().and_then(|json| serde_json::from_slice(&json).ok()) {
                 return page;
             }

@@ -91,7 +91,8 @@ impl Gateway {
             let wanted = self.change(|ledger| std::mem::take(&mut ledger.strays.wanted));
             sleep(PATIENCE).await;
             let Ok(terms) = self.ledger.borrow().terms.clone() else { continue };
-            let mut listed = timeout(TRY_TIME, self.list_held(&terms)).await.unwrap_or_default();
+            let mut listed =
+                timeout(TRY_TIME, self.list_held(&self.client, &terms)).await.unwrap_or_default();
             while let Some(child) = self.next_stray(&listed) {
                 listed.retain(|other| *other != child);
                 self.take_up(&child).await;

@@ -9,6 +9,7 @@ mod courier;
 mod explorer;
 mod hand_in;
 mod heirlooms;
+mod idle_mailboxes;
 mod mailboxes;
 mod moved;
 mod padded;
@@ -21,6 +22,7 @@ mod stage_proof;
 mod waiting;
 
 pub(crate) use heirlooms::Heirlooms;
+pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
 
 use axum::{
@@ -52,6 +54,7 @@ struct Api {
     validator: Handle,
     predecessor: predecessor::Predecessor,
     metrics: Metrics,
+    idle_mailboxes: idle_mailboxes::IdleMailboxes,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
     /// Anyone may send a chain update or a candidate, so checking them gets one core at most.
@@ -83,6 +86,7 @@ struct Api {
         records::chains,
         records::held,
         mailboxes::mailboxes,
+        idle_mailboxes::idle_mailbox,
         chain_proof::chain_proof,
         chain_proof::voucher,
         stage_proof::stage_proof,
@@ -116,6 +120,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         validator,
         metrics,
         limits: Default::default(),
+        idle_mailboxes: idle_mailboxes::IdleMailboxes::new(data.as_deref()),
         hand_ins: Default::default(),
         checking: Default::default(),
         header_checks: Default::default(),
@@ -124,6 +129,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         genesis: Default::default(),
         clients_genesis: Default::default(),
     });
+    tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
     let validator_set = api.validator.validator_set();
     if let Some(old) = validator_set.seats().and(validator_set.predecessor()) {
@@ -144,6 +150,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
         .route("/v1/mailboxes", get(mailboxes::mailboxes))
+        .route("/v1/mailboxes/{root}", get(idle_mailboxes::idle_mailbox))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))

@@ -20,7 +20,7 @@ const BUNDLE_TIME: Duration = Duration::from_secs(30);
 pub struct Predecessor {
     validator_set: Arc<ValidatorSet>,
     /// A first epoch has none.
-    client: Option<Client>,
+    pub client: Option<Client>,
     state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
     pub heirlooms: Heirlooms,
     questions: Permits,

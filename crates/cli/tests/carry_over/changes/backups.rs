@@ -32,9 +32,10 @@ impl<'a> Shop<'a> {
         for _ in 0..count {
             let parent = self.ids.last().cloned().unwrap_or("0".repeat(64));
             let url = format!("http://{}/v1/chains/busy/blocks?parent={parent}", self.at);
-            let taken =
-                || post(&url, format!("payment {}", self.ids.len())).filter(|it| it.0 == 200);
-            let status = eventually("the block is taken", taken).1;
+            let attempt = || post(&url, format!("payment {}", self.ids.len()));
+            let decided = || attempt().filter(|it| ![429, 500, 503].contains(&it.0));
+            let (code, status) = eventually("the post is decided", decided);
+            assert_eq!(code, 200, "{status}");
             self.ids.push(status["id"].as_str().unwrap().into());
         }
         gateway.terminate();
@@ -45,9 +46,10 @@ impl<'a> Shop<'a> {
         assert!(Command::new("cp").arg("-r").args(paths).status().unwrap().success());
     }
 
-    fn expect_all_final(&self, genesis: &str) {
+    /// A block may become final under another id, and the shop goes on with the one in the answer.
+    fn expect_all_final(&mut self, genesis: &str) {
         let mut gateway = self.start(genesis);
-        for (index, id) in self.ids.iter().enumerate() {
+        for (index, id) in self.ids.iter_mut().enumerate() {
             let url = format!("http://{}/v1/blocks/{id}", self.at);
             let status = eventually("the block is final", || {
                 let status: serde_json::Value =
@@ -59,6 +61,8 @@ impl<'a> Shop<'a> {
                 self.site.answer(&format!("{url}/bundle")),
                 (200, format!("payment {index}"))
             );
+            assert!(status["id"] == **id || status["replaces"] == **id, "{status}");
+            *id = status["id"].as_str().unwrap().into();
         }
         gateway.terminate();
     }
@@ -93,7 +97,7 @@ const SECOND: &str = "0/2/genesis.json";
 
 /// Bug 1001.
 #[test]
-#[ignore = "long"]
+#[ignore = "slow"]
 fn no_backup_that_is_copied_over_a_gateways_folder_hides_a_queued_block() {
     let site = &Site::new();
     let (_first, mut shop) = (network(site, 86_400_000), Shop::new(site));

@@ -1,0 +1,272 @@
+//! The mailboxes of idle chains, kept for good.
+//!
+//! A chain's next block begins with its tip's mailbox, and the bundle that has it expires. So each
+//! validator writes it into the folder `mailboxes`, under its root. The state has that root, so a copy
+//! from a peer or from the last epoch proves itself, and each chain takes one file at most.
+
+use super::{Api, problems};
+use axum::{extract::State, response::Response};
+use futures::{StreamExt, stream};
+use lattice_client::{Client, blocking, past::is_absent};
+use lattice_files as files;
+use lattice_http::{
+    Code, Problem,
+    server::{Binary, Caller, Path, send},
+};
+use lattice_mail::{Mailbox, Opened};
+use lattice_protocol::{BlockId, Digest, decode, encode};
+use lattice_relay::State as RelayState;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+pub(crate) const FOLDER: &str = "mailboxes";
+const PAUSE: Duration = Duration::from_millis(500);
+/// A tip is idle after this share of the retention. Files are checked, and lost ones sought, as often.
+const IDLE_SHARE: u64 = 48;
+/// A start cannot tell a tip's age. By this time busy chains have a newer one.
+const AFTER_A_START: Duration = Duration::from_secs(8);
+const AT_ONCE: usize = 4;
+
+/// A final tip with a mailbox.
+#[derive(Clone, Copy)]
+struct Tip {
+    id: BlockId,
+    /// It became final in an earlier epoch.
+    is_inherited: bool,
+}
+
+/// By the roots of their mailboxes.
+fn tips(state: &RelayState) -> BTreeMap<Digest, Tip> {
+    let tip = |chain: &lattice_relay::Chain| {
+        let arrived = state.arrived_tips().and_then(|all| all.get(&chain.name));
+        let tip = Tip { id: chain.finalized.id, is_inherited: arrived == Some(&chain.finalized) };
+        chain.mailbox.zip(Some(tip))
+    };
+    state.chains().filter_map(tip).collect()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// Its bundle has most of its life ahead.
+    Young,
+    Missing,
+    Kept,
+    /// Its bundle has expired, and a quorum lack it too.
+    Nowhere,
+}
+
+struct Entry {
+    standing: Standing,
+    due: Instant,
+}
+
+impl Entry {
+    /// Validators wait for different times, so that most copy from a peer and few rebuild the bundle.
+    fn new(standing: Standing, wait: Duration) -> Self {
+        Self { standing, due: Instant::now() + wait.mul_f64(rand::random_range(1.0..2.0)) }
+    }
+}
+
+pub struct IdleMailboxes {
+    /// A simulated validator has none.
+    folder: Option<PathBuf>,
+    /// `None` until this run has seen a current state.
+    entries: Mutex<Option<BTreeMap<Digest, Entry>>>,
+}
+
+impl IdleMailboxes {
+    pub fn new(data: Option<&std::path::Path>) -> Self {
+        Self { folder: data.map(|data| data.join(FOLDER)), entries: Mutex::default() }
+    }
+
+    /// How many this disk should have, and may lack.
+    pub fn missing(&self, state: &RelayState) -> u64 {
+        match &*self.entries.lock() {
+            Some(all) => all.values().filter(|it| it.standing == Standing::Missing).count() as u64,
+            None => self.folder.as_ref().map_or(0, |_| tips(state).len() as u64),
+        }
+    }
+
+    /// A damaged file counts as none.
+    async fn read(&self, root: Digest) -> io::Result<Option<Vec<u8>>> {
+        let Some(folder) = &self.folder else { return Ok(None) };
+        let path = folder.join(root.to_string());
+        let is_sound = move |it: &Vec<u8>| decode(it).is_ok_and(|it: Mailbox| it.root() == root);
+        blocking(move || match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(bytes?).filter(is_sound)),
+        })
+        .await
+    }
+
+    /// Gives the roots that are due, and whether some file may no longer be needed.
+    fn follow(&self, tips: &BTreeMap<Digest, Tip>, idle: Duration) -> (Vec<Digest>, bool) {
+        let mut entries = self.entries.lock();
+        let mut has_spent = entries.is_none();
+        let (standing, wait) = match *entries {
+            None => (Standing::Missing, idle.min(AFTER_A_START)),
+            Some(_) => (Standing::Young, idle),
+        };
+        let entries = entries.get_or_insert_default();
+        for (_, old) in entries.extract_if(.., |root, _| !tips.contains_key(root)) {
+            has_spent |= old.standing != Standing::Young;
+        }
+        for root in tips.keys() {
+            entries.entry(*root).or_insert_with(|| Entry::new(standing, wait));
+        }
+        let due = entries.iter().filter(|(_, it)| it.due <= Instant::now());
+        (due.map(|(root, _)| *root).collect(), has_spent)
+    }
+
+    fn note(&self, root: Digest, standing: Standing, wait: Duration) {
+        self.entries.lock().get_or_insert_default().insert(root, Entry::new(standing, wait));
+    }
+}
+
+struct Keeper {
+    folder: PathBuf,
+    peers: Client,
+    old: Option<Client>,
+    idle: Duration,
+}
+
+/// `None` if they deny having it.
+fn if_there<T>(answer: Result<T, impl Into<Problem>>) -> Result<Option<T>, Problem> {
+    match answer.map_err(Into::into) {
+        Err(no) if is_absent(no.code) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
+
+impl Keeper {
+    fn new(api: &Api) -> Option<Self> {
+        let (folder, own) = (api.idle_mailboxes.folder.clone()?, api.validator.validator_set());
+        let theirs = own.opening().and_then(|it| it.awaited.as_ref()).map(|it| it.retention_ms);
+        let retention_ms = own.params().retention_ms.min(theirs.unwrap_or(u64::MAX));
+        let idle = Duration::from_millis(retention_ms / IDLE_SHARE);
+        let old = api.predecessor.client.as_ref().map(Client::apart);
+        Some(Self { folder, peers: Client::of_past(own.clone()), old, idle })
+    }
+
+    async fn tend(&self, api: &Api, root: Digest, tip: Tip) {
+        match self.keep(api, root, tip).await {
+            Ok(standing) => api.idle_mailboxes.note(root, standing, self.idle),
+            Err(error) => {
+                tracing::warn!(block = %tip.id, %error, "an idle chain's mailbox is not kept yet");
+                api.idle_mailboxes.note(root, Standing::Missing, self.idle.min(AFTER_A_START));
+            }
+        }
+    }
+
+    async fn keep(&self, api: &Api, root: Digest, tip: Tip) -> Result<Standing, Problem> {
+        if let Ok(Some(_)) = api.idle_mailboxes.read(root).await {
+            return Ok(Standing::Kept);
+        }
+        let Some(mailbox) = self.find(api, root, tip).await? else { return Ok(Standing::Nowhere) };
+        let path = self.folder.join(root.to_string());
+        let written = blocking(move || files::replace(&path, &encode(&mailbox), files::PUBLIC));
+        written.await.map(|()| Standing::Kept).map_err(|error| Code::Unavailable.because(error))
+    }
+
+    /// Nothing, only if every source denies it.
+    async fn find(&self, api: &Api, root: Digest, tip: Tip) -> Result<Option<Mailbox>, Problem> {
+        if let Ok(mailbox) = self.peers.hasty().idle_mailbox(root).await {
+            return Ok(Some(mailbox));
+        }
+        let origin = match self.old.as_ref().filter(|_| tip.is_inherited) {
+            // It stays until a quorum here has its copies, so it is asked also when it is overdue.
+            Some(old) => Self::of_last_epoch(old, root, tip).await,
+            None => {
+                let bundle = api
+                    .validator
+                    .bundle(tip.id, Caller::current().0)
+                    .await
+                    .map_err(problems::missing);
+                Self::in_bundle(root, if_there(bundle)).await
+            }
+        };
+        if let Ok(Some(_)) = origin {
+            return origin;
+        }
+        if_there(self.peers.idle_mailbox(root).await)?.map_or(origin, |it| Ok(Some(it)))
+    }
+
+    async fn of_last_epoch(
+        old: &Client,
+        root: Digest,
+        tip: Tip,
+    ) -> Result<Option<Mailbox>, Problem> {
+        let kept = if_there(old.idle_mailbox(root).await);
+        if let Ok(Some(_)) = kept {
+            return kept;
+        }
+        Self::in_bundle(root, if_there(old.bundle(tip.id).await))
+            .await?
+            .map_or(kept, |it| Ok(Some(it)))
+    }
+
+    async fn in_bundle(
+        root: Digest,
+        bundle: Result<Option<bytes::Bytes>, Problem>,
+    ) -> Result<Option<Mailbox>, Problem> {
+        let bundle = bundle?;
+        Ok(blocking(move || {
+            Some(Opened::new(&bundle?).ok()?.mailbox).filter(|it| it.root() == root)
+        })
+        .await)
+    }
+
+    /// One that stays is removed after the next start.
+    async fn remove_all_but(&self, tips: BTreeMap<Digest, Tip>) {
+        let folder = self.folder.clone();
+        blocking(move || {
+            for file in fs::read_dir(folder).into_iter().flatten().flatten() {
+                let root = file.file_name().to_str().and_then(|name| name.parse().ok());
+                let is_unfinished = file.path().extension() == Some(files::UNFINISHED.as_ref());
+                if root.map_or(is_unfinished, |root: Digest| !tips.contains_key(&root)) {
+                    _ = fs::remove_file(file.path());
+                }
+            }
+        })
+        .await;
+    }
+}
+
+pub async fn run(api: Weak<Api>) {
+    let Some(keeper) = api.upgrade().and_then(|api| Keeper::new(&api)) else { return };
+    while let Some(api) = api.upgrade() {
+        if let Some(state) = api.state().ok().filter(|state| state.is_settled()) {
+            let tips = tips(&state);
+            let (due, has_spent) = api.idle_mailboxes.follow(&tips, keeper.idle);
+            let tend = |root| keeper.tend(&api, root, tips[&root]);
+            stream::iter(due).for_each_concurrent(AT_ONCE, tend).await;
+            if has_spent {
+                keeper.remove_all_but(tips).await;
+            }
+        }
+        drop(api);
+        sleep(PAUSE).await;
+    }
+}
+
+/// The mailbox of an idle chain's newest final block, by the root in that block's header.
+#[utoipa::path(get, path = "/v1/mailboxes/{root}", params(("root" = Digest, Path)),
+    responses((status = 200, description = "The mailbox, as the next block's envelope has it",
+        body = Binary, content_type = "application/octet-stream")))]
+pub async fn idle_mailbox(
+    State(api): State<Arc<Api>>,
+    Path(root): Path<Digest>,
+) -> Result<Response, Problem> {
+    let read = api.limits.waits.take(1)?.hold(api.idle_mailboxes.read(root)).await?;
+    let kept =
+        read.map_err(|_| Code::Unavailable.because("this validator cannot read its disk"))?;
+    let bytes = kept.ok_or_else(|| Code::NoRecord.because("this validator has no such mailbox"))?;
+    send(&api.limits, bytes.into())
+}
