@@ -42,6 +42,28 @@ began when the impostors were kept up for 20 s, and the three runs before had be
 is asked at a dead validator's address once an impostor has it. A second reader confirmed from the record that this
 explains all eight and hides no real answer, and asked for the same for event streams.
 
+## Who checked the changes since 17f47d9e
+
+A reviewer who wrote none of them read every test that lost or changed a line. [Another page](milder-checks.md) has the earlier ones that became milder.
+
+| change | verdict |
+|---|---|
+| `clients/logs.rs` waits for a refusal's line | As strict on the line. It may now come within 120 s, like the next one that the test reads. The old form raced with the log's writer. |
+| Gateways in tests waive the token (bug 1240) | As strict, and `edge/tokens.rs` tests the default. But the case `doors` was missed, and timed out on a gateway that rightly started. It now waives the token too, and holds. |
+| `edge/archives.rs` fills a gap through `import` (1004) | The same assertions. Copying over an archive, as version 2 advised, is no longer tested. |
+| `freeing.rs`, `idle_mailbox` and the minute with too little CPU are no longer expected to fail | Stricter. |
+| Two `a_saved_block_is_served…` and `liars_and_a_wrong_clock…` lose lists too (1009) | As strict. That keeps their premise, a validator without the chunk. Seeds, limits and assertions are the same, and a new test delivers the lists. |
+| The two tests of a restart beside a silent holder are turned round (1009) | Stricter on safety: the 0 that they demanded loses a block. They give up that a restart ends its repair beside a silent liar, so bug 90 is wider again. |
+| `a_post_that_comes_when_it_is_expected…` demands 503, and `an_old_tip_takes_no_post_behind…` has a third case (1020) | Stricter. |
+| `posts_in_a_row_need_fewer_rounds…` posts with `current=false` (1020) | **Milder on speed.** It no longer holds a plain post to bug 180, which is that fix's cost. |
+| `it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post` demands 500 for 503 (1223) | As strict. The code is still exact, and it now also demands an empty queue. |
+| `changes/backups.rs` | Stricter. A definite refusal fails at once, a final id must be the old one or replace it, no `join` may end, and one test moved to the landing check. |
+| `mail_outlives` also removes the validators' mailboxes (1220) | As strict. It needs that to reach the same 410. |
+| `unread_mail` demands the exact count for `uncertain` (1166) | Stricter. `silent_partner` keeps the doubt tested. |
+| `clients/schema.rs` expects 410 of the new route for mailboxes | As strict for all other routes. It does not check that route's 200. |
+| `PROMISES.md` is reworded | No number is gone, and its five exceptions are. |
+| `carry_over/payments.rs` and `site.rs`, `edge/main.rs` and `https.rs`, `workers/faults.rs`, the gateway's `archives.rs` and `repeats.rs`, `machine/outgoing.rs`, `disk/unrecorded.rs`, and the cases' helpers | As strict. Only helpers, imports and names changed. |
+
 ## Changes since f62fe12
 
 Someone who wrote none of them compared each old test with its new form.

@@ -79,8 +79,11 @@ def excuse_the_end(h, earliest_end):
     """One of each epoch fails at a time, so the only outage is the old ones' end, which excuses only them."""
     [[ending, _]], h.outages = h.outages, []
     h.reads = [e for e in h.reads if e["at"] not in h.honest or e["t"] < ending or e["status"] not in (0, 503)]
-    # A validator closes its port a moment before its exit is seen.
+    # A validator closes its port a moment before its exit is seen, and answers no later call.
     closing = {e["at"]: e["t"] - 1 for e in h.of["exit"] if e["t"] >= earliest_end}
+    for e in h.reads:
+        if e["status"] and e["at"] in closing:
+            closing[e["at"]] = max(closing[e["at"]], e["t0"])
     h.reads = [e for e in h.reads if e["status"] or e["t"] < closing.get(e["at"], h.end + 1)]
     h.of["exit"] = [e for e in h.of["exit"] if e["code"] or e["at"] not in h.honest or e["t"] < earliest_end]
     return h

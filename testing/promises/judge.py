@@ -607,9 +607,9 @@ def queued(h):
 
 @rule
 def lasting(h):
-    """An act marks its reads of the proof of a final tip, which never expires."""
+    """An act marks its reads of the proof of a final tip, which never expires. Where it also marks what is `over`, only 200 will do."""
     for e in h.reads:
-        if e.get("tip") and (e["status"] in (404, 410) or e["status"] != 200 and h.settled(e)):
+        if e.get("tip") and (e["status"] in (404, 410) or e["status"] != 200 and ("over" in e or h.settled(e))):
             yield f"a tip has no proof: {show(e)}"
 
 
