@@ -151,7 +151,7 @@ def unread_mail(net: Net) -> bool:
     west.chain.gateway.kill()
     outlast(net, east.command(*remit("bob.key", 250), *east.at))
     bring_back([west.chain.gateway])
-    until("the doubt shows", lambda: west.chain.peer("east").get("uncertain"), 30)
+    until("it shows", lambda: west.chain.peer("east") == dict(received=0, waiting=1, ready=0, sent=0), 30)
     assert "/outbox/west?after=0" in says(west, 1, "receive", "--wait-ms", 0)
     last = east.command(*remit("bob.key", 30), *east.at)
     until("both show", lambda: west.chain.peer("east") == dict(received=0, waiting=2, ready=0, sent=0), 30)
@@ -233,7 +233,7 @@ def inherited_mailbox(net: Net) -> bool:
     assert validators[1].whole() and mailboxes(validators[1]) == [kept]
     shutil.copy(validators[0].home / "genesis.json", net.genesis)
     bring_back([bank.gateway])
-    until("the gateway has it", (bank.gateway.data / "mail/mailbox").exists)
+    until("the gateway has it", lambda: list(bank.gateway.data.glob("mail/mailboxes/?")))
     return bool(bank.make(b"")["number"] == 3 and bank.peer("shop")["sent"] == 1)
 
 
@@ -242,7 +242,7 @@ def crossing_mail(net: Net) -> bool:
     begin(net)
     bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
     bank.make(b"")
-    until("its mailbox is written", (bank.gateway.data / "mail/mailbox").exists)
+    until("its mailbox is written", lambda: list(bank.gateway.data.glob("mail/mailboxes/?")))
     (obstacle := bank.gateway.data / "mail/out").touch()
     last = bank.make(sending([("shop", b"payment")]))
     new = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)

@@ -13,6 +13,7 @@ mod log;
 mod mailbox;
 mod offer;
 mod pile;
+mod silence;
 
 pub use envelope::{Cost, Envelope, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
@@ -21,6 +22,7 @@ pub use log::Log;
 pub use mailbox::{Mailbox, Row};
 pub use offer::Offer;
 pub use pile::Pile;
+pub use silence::Silence;
 
 use lattice_protocol::{ChainName, ProofError};
 

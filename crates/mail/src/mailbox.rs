@@ -55,6 +55,10 @@ impl Mailbox {
         self.rows.get(from).map_or(0, |row| row.received)
     }
 
+    pub fn sent(&self, to: &ChainName) -> u64 {
+        self.rows.get(to).map_or(0, |row| row.sent.count())
+    }
+
     /// Proves the row for `to`, if there is one. `finality` must be that of this mailbox's block.
     pub fn source(&self, to: &ChainName, finality: Finality) -> Option<Source> {
         let index = self.rows.keys().position(|peer| peer == to)?;

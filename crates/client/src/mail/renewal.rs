@@ -29,6 +29,24 @@ fn gone(tip: &Proof) -> Error {
 }
 
 impl Client {
+    /// A chain's final tip, of number `least` or later, and a proof of this epoch for it.
+    pub async fn proven_tip(
+        &self,
+        chain: &ChainName,
+        least: u64,
+    ) -> Result<(Proof, Finality), Error> {
+        let proof = self.chain_proof(chain, 0).await?;
+        let number = proof.chain.finalized.number;
+        if number < least {
+            return Err(Code::Unavailable
+                .because(format!("the tip of {chain} has not been proven yet"))
+                .into());
+        }
+        let tip = self.polling().final_block(chain, number).await?;
+        let finality = Finality::of_tip(self.validator_set().epoch(), tip.header.clone(), proof);
+        Ok((tip, finality))
+    }
+
     /// An anchor for the run of the pile's messages that begins with number `first`.
     pub async fn anchor(
         &self,
@@ -36,17 +54,10 @@ impl Client {
         (pile, first): (&Pile, u64),
         shelf: &impl Shelf,
     ) -> Result<Letter, Error> {
-        let proof = self.chain_proof(from, 0).await?;
-        let number = proof.chain.finalized.number;
         let newest =
             pile.letters().map(|it| &it.source).max_by_key(|it| it.finality.header().number);
-        if number < newest.map_or(1, |source| source.finality.header().number) {
-            return Err(Code::Unavailable
-                .because(format!("the tip of {from} has not been proven yet"))
-                .into());
-        }
-        let tip = self.polling().final_block(from, number).await?;
-        let finality = Finality::of_tip(self.validator_set().epoch(), tip.header.clone(), proof);
+        let least = newest.map_or(1, |source| source.finality.header().number);
+        let (tip, finality) = self.proven_tip(from, least).await?;
         // An idle sender's last bundle expires, and then only those who kept its row have it.
         let kept = newest.filter(|source| *source.finality.header() == tip.header);
         let source = match kept.cloned().or_else(|| shelf.source(finality.clone())) {

@@ -10,7 +10,7 @@ use lattice_client::Cursor;
 use lattice_http::{Code, Problem, wire::Mailboxes};
 use lattice_mail::{Finality, Letter, Pile};
 use lattice_protocol::ChainName;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until},
@@ -166,29 +166,25 @@ impl Gateway {
         if is_taken {
             return Ok(());
         }
-        let parts = self.office.change(|held| {
-            let (first, pile) = (held.mailbox.received(&from), held.piles.entry(from).or_default());
+        let trays = &self.office.trays;
+        self.office.change(|held| {
+            let first = held.mailbox.received(&from);
+            let pile = held.piles.entry(from.clone()).or_default();
             if letter.messages.is_empty()
                 && pile.lacks(first) == first
                 && letter.source.sent() >= pile.sent()
             {
-                return vec![pile.anchor.insert(letter.into()).clone()];
+                return trays.add(pile.anchor.insert(letter.into()).clone());
             }
-            let mut parts =
-                Vec::from_iter(std::iter::from_fn(|| pile.add(&letter, first, most_bytes)));
-            parts.extend(pile.anchor_by(&letter, first, &epochs));
-            parts
+            while let Some(part) = pile.add(&letter, first, most_bytes) {
+                trays.add(part);
+            }
+            if let Some(anchor) = pile.anchor_by(&letter, first, &epochs) {
+                trays.add(anchor);
+            }
         });
-        self.write_letters(parts).await;
+        self.write_letters(&from).await;
         Ok(())
-    }
-
-    /// They are in the pile already, so that no block waits for the disk.
-    pub(super) async fn write_letters(&self, letters: Vec<Arc<Letter>>) {
-        self.insist((self.office.clone(), letters), |disk, (office, letters)| {
-            letters.iter().try_for_each(|letter| office.given().0.keep_letter(disk, letter))
-        })
-        .await;
     }
 }
 

@@ -1,11 +1,14 @@
-//! Fetching the mail of final blocks that another producer has made, or that a lost disk has had.
+//! Fetching the mail of final blocks that another producer has made, or that the disk has lost.
 
-use super::keep::{PAUSE, PEERS_AT_ONCE};
+use super::{
+    keep::{PAUSE, PEERS_AT_ONCE},
+    store::Origin,
+};
 use crate::Gateway;
 use futures::{StreamExt, stream};
 use lattice_http::{Code, Problem};
 use lattice_protocol::window;
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use tokio::time::sleep;
 
 impl Gateway {
@@ -75,6 +78,31 @@ impl Gateway {
         }
     }
 
+    /// Nobody may read a letter before its bundle has expired, and then it is too late to find damage.
+    pub(super) async fn mend_sent(&self) -> Infallible {
+        let retention = Duration::from_millis(self.client.validator_set().params().retention_ms);
+        loop {
+            sleep(PAUSE.max(retention / 8)).await;
+            let all: BTreeSet<Origin> =
+                self.office.held.borrow().sent.values().flatten().map(|it| *it.0).collect();
+            for origin in all {
+                let Origin::Final(number) = origin else { continue };
+                let is_sound = self.in_store(move |store, _| Ok(store.is_sound(origin))).await;
+                if matches!(is_sound, Ok(false))
+                    && let Err(error) = self.fetch_again(number).await
+                {
+                    tracing::warn!(number, %error, "a block's letters cannot be fetched again");
+                }
+            }
+        }
+    }
+
+    async fn fetch_again(&self, number: u64) -> Result<(), Problem> {
+        let proof = self.due_proof(number).await?;
+        self.keep_mail(&proof, &self.questions.client.bundle(proof.ruling.block).await?).await;
+        Ok(())
+    }
+
     /// Returns whether each of these blocks is now kept, or gone from the network.
     async fn keep_all(&self, first: u64, last: u64) -> bool {
         let numbers = stream::iter((first..=last).rev());
@@ -97,7 +125,7 @@ impl Gateway {
 
 impl super::Held {
     pub(super) fn has_seen(&self, block: u64) -> bool {
-        let is_filed = || self.sent.values().any(|blocks| blocks.contains_key(&block));
+        let is_filed = || self.sent.values().any(|all| all.contains_key(&Origin::Final(block)));
         block <= self.number && (self.seen.contains(&block) || is_filed())
     }
 }

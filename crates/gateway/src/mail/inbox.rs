@@ -1,12 +1,13 @@
 //! The messages that wait for the chain.
 
-use crate::Gateway;
+use crate::{Gateway, ledger::disk_fails};
 use axum::{Json, body::Body, extract::State};
+use lattice_client::blocking;
 use lattice_http::{
     Code, Problem,
     server::{Binary, Path, Query, receive},
 };
-use lattice_mail::{Letter, Pile};
+use lattice_mail::{Finality, Letter, Pile, Silence};
 use lattice_protocol::{BlockId, ChainName, MAX_BUNDLE_BYTES, decode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -116,7 +117,7 @@ impl Gateway {
                 waiting: pile.map_or(0, Pile::sent).max(tally.sent).saturating_sub(received),
                 uncertain: tally.is_uncertain().then_some(true),
                 ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
-                sent: mailbox.rows.get(name).map_or(0, |row| row.sent.count()),
+                sent: mailbox.sent(name),
                 set_aside: aside.get(name).map(|it| it.reason.clone()),
             };
             (name.clone(), peer)
@@ -158,23 +159,52 @@ pub(super) async fn import(
 ) -> Result<Json<Imported>, Problem> {
     let gateway = gateway.serving(&name)?;
     let (bytes, upload) = receive(&gateway.limits, body, MOST_LETTER_BYTES).await?;
-    let letter: Letter =
-        decode(&bytes).map_err(|_| Code::BadRequest.because("the body is not a letter"))?;
-    let (epoch, own) = (letter.source.finality.epoch, gateway.client.validator_set().epoch());
-    if epoch > own {
-        return Err(Code::NotSynced.because(format!(
-            "the letter is of epoch {epoch}, and the gateway is in epoch {own}"
-        )));
-    }
     // It must not be cancelled between the pile and the disk.
     let import = tokio::spawn(async move {
         let _held = upload;
-        let letter = gateway.client.genuine(letter, &gateway.chain).await?;
-        let (from, numbers) = (letter.sender().clone(), letter.numbers());
-        gateway.relay_time(0).await?;
-        gateway.file(letter, usize::MAX).await?;
-        gateway.write_tallies().await;
-        Ok(Json(Imported { from, first: numbers.start, next: numbers.end }))
+        let imported = if let Ok(letter) = decode(&bytes) {
+            gateway.import_letter(letter).await?
+        } else if let Ok(silence) = decode(&bytes) {
+            gateway.import_silence(silence).await?
+        } else {
+            return Err(Code::BadRequest.because("the body is not a letter"));
+        };
+        gateway.write_tallies().await.ok_or_else(disk_fails)?;
+        Ok(Json(imported))
     });
     import.await.map_err(|error| Code::Internal.because(error))?
+}
+
+impl Gateway {
+    fn has_reached(&self, finality: &Finality) -> Result<(), Problem> {
+        let (epoch, own) = (finality.epoch, self.client.validator_set().epoch());
+        if epoch > own {
+            return Err(Code::NotSynced.because(format!(
+                "the letter is of epoch {epoch}, and the gateway is in epoch {own}"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn import_letter(&self, letter: Letter) -> Result<Imported, Problem> {
+        self.has_reached(&letter.source.finality)?;
+        let letter = self.client.genuine(letter, &self.chain).await?;
+        let (from, numbers) = (letter.sender().clone(), letter.numbers());
+        self.relay_time(0).await?;
+        self.file(letter, usize::MAX).await?;
+        Ok(Imported { from, first: numbers.start, next: numbers.end })
+    }
+
+    async fn import_silence(&self, silence: Silence) -> Result<Imported, Problem> {
+        self.has_reached(&silence.finality)?;
+        let (validator_set, to) = (self.client.validator_set().clone(), self.chain.clone());
+        let verify = move || silence.verify(&validator_set, &to).map(|()| silence.finality);
+        let finality = blocking(verify).await.map_err(super::wrong)?;
+        self.relay_time(0).await?;
+        if !self.epochs().contains(&finality.epoch) {
+            return Err(super::wrong("its proof no longer counts; ask the sender's gateway again"));
+        }
+        self.office.count(finality.header(), 0);
+        Ok(Imported { from: finality.header().chain.clone(), first: 0, next: 0 })
+    }
 }

@@ -1,7 +1,7 @@
 //! Keeping what validators keep for only a day: the chain's mailbox, the letters that it has sent, and
 //! the rows that prove the letters which it has not taken yet.
 
-use super::store::Sent;
+use super::store::{Origin, Sent};
 use crate::Gateway;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -45,7 +45,7 @@ impl Gateway {
         .await;
         let (store, mut taken) = (&self.office.given().0, Vec::new());
         self.office.change(|held| {
-            held.note_sent(number, &kept.0);
+            held.note_sent(Origin::Final(number), &kept.0);
             if number > held.number {
                 (held.number, held.mailbox) = (number, kept.1.clone());
             }
@@ -122,10 +122,12 @@ impl Gateway {
     async fn renew_pile(&self, from: ChainName, pile: Pile, first: u64) -> bool {
         match self.questions.client.anchor((&from, &self.chain), (&pile, first), &()).await {
             Ok(anchor) => {
-                let anchor = self.office.change(|held| {
-                    Some(held.piles.get_mut(&from)?.anchor.insert(anchor.into()).clone())
+                self.office.change(|held| {
+                    if let Some(pile) = held.piles.get_mut(&from) {
+                        self.office.trays.add(pile.anchor.insert(anchor.into()).clone());
+                    }
                 });
-                self.write_letters(Vec::from_iter(anchor)).await;
+                self.write_letters(&from).await;
                 true
             }
             Err(error) => {

@@ -10,6 +10,7 @@ mod posts;
 mod prepare;
 mod store;
 mod tally;
+mod trays;
 mod unproven;
 
 pub(super) use posts::has_body_of;
@@ -32,7 +33,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
-use store::Store;
+use store::{Origin, Store};
 use tokio::{sync::watch, time::sleep};
 use utoipa::OpenApi;
 
@@ -100,8 +101,8 @@ struct Held {
     unproven: BTreeSet<(u64, BlockId)>,
     /// By their senders.
     piles: BTreeMap<ChainName, Pile>,
-    /// For each receiver, the blocks with messages that it may not have taken, and their numbers.
-    sent: BTreeMap<ChainName, BTreeMap<u64, Range<u64>>>,
+    /// For each receiver, the files with messages that it may not have taken, and their numbers.
+    sent: BTreeMap<ChainName, BTreeMap<Origin, Range<u64>>>,
 }
 
 /// The gateways of all epochs share one.
@@ -114,6 +115,7 @@ pub(super) struct Office {
     running: Arc<tokio::sync::Mutex<()>>,
     proving: tokio::sync::Mutex<()>,
     tallies: Mutex<tally::Tallies>,
+    trays: trays::Trays,
     aside: Mutex<BTreeMap<ChainName, Aside>>,
     /// The latest relay time that is proven, and when that was asked for.
     clock: Mutex<(u64, Option<Instant>)>,
@@ -200,6 +202,7 @@ impl Gateway {
             self.collect(),
             self.keep_tips(),
             self.fill_gaps(),
+            self.mend_sent(),
             self.keep_proving(),
             self.keep_tallies(),
             self.renew(),

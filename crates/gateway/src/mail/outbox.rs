@@ -1,6 +1,6 @@
 //! The chain's own letters, for a receiver that can no longer get them from the validators.
 
-use super::keep::PEERS_AT_ONCE;
+use super::{keep::PEERS_AT_ONCE, store::Origin};
 use crate::{Gateway, ledger::disk_fails};
 use axum::{extract::State, response::Response};
 use futures::{StreamExt, stream};
@@ -9,14 +9,17 @@ use lattice_http::{
     Code, Problem,
     server::{Binary, Path, Query, send},
 };
-use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Source};
+use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Silence, Source};
 use lattice_protocol::{ChainName, encode};
 use serde::Deserialize;
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 use tokio::time::sleep;
 use utoipa::IntoParams;
 
 const EXPORTED_BYTES: usize = 4 << 20;
+
+/// Each with the numbers of its messages.
+type Files = Vec<(Origin, Range<u64>)>;
 
 /// What the gateway has kept for one receiver.
 pub(super) struct Outbox<'a>(pub &'a Gateway, pub &'a ChainName);
@@ -34,24 +37,30 @@ impl Shelf for Outbox<'_> {
 }
 
 impl Outbox<'_> {
+    /// The first message that is kept from number `least` on, and the files for a letter that begins
+    /// with it, in the order of their messages. They may overlap.
+    fn files(&self, least: u64) -> Option<(u64, Files)> {
+        let held = self.0.office.held.borrow();
+        let later = held.sent.get(self.1)?.iter().filter(|(_, numbers)| numbers.end > least);
+        let first = later.clone().map(|(_, numbers)| numbers.start).min()?.max(least);
+        let near = later.filter(|(_, numbers)| numbers.start < first + MAX_IN_A_LETTER as u64);
+        let mut files = Vec::from_iter(near.map(|(origin, numbers)| (*origin, numbers.clone())));
+        files.sort_by_key(|(_, numbers)| numbers.start);
+        Some((first, files))
+    }
+
     /// One letter with the first messages that are kept from number `least` on.
     async fn kept(&self, least: u64, most_bytes: usize) -> Result<Option<Letter>, Problem> {
-        let blocks = self.0.office.held.borrow().sent.get(self.1).map(|all| {
-            let later = all.iter().filter(|(_, numbers)| numbers.end > least);
-            Vec::from_iter(
-                later.take(MAX_IN_A_LETTER).map(|(block, numbers)| (*block, numbers.start)),
-            )
-        });
-        let (blocks, to) = (blocks.unwrap_or_default(), self.1.clone());
-        let Some(first) = blocks.first().map(|(_, start)| least.max(*start)) else {
-            return Ok(None);
-        };
+        let Some((first, files)) = self.files(least) else { return Ok(None) };
+        let to = self.1.clone();
         let read = self.0.in_store(move |store, _| {
             let (mut pile, most) = (Pile::default(), first + MAX_IN_A_LETTER as u64);
-            for (block, _) in blocks.into_iter().take_while(|(_, start)| *start < most) {
-                if store.sent(block, &to)?.and_then(|it| pile.add(&it, first, most_bytes)).is_none()
-                {
-                    break;
+            let mut next = first;
+            for (origin, numbers) in files {
+                if numbers.contains(&next) && pile.bytes() < most_bytes {
+                    let part =
+                        store.sent(origin, &to)?.and_then(|it| pile.add(&it, next, most_bytes));
+                    next = part.map_or(next, |part| part.numbers().end);
                 }
             }
             Ok(pile.letter(first..pile.lacks(first).min(most), &(0..=u32::MAX)))
@@ -59,7 +68,21 @@ impl Outbox<'_> {
         read.await.map_err(|_| disk_fails())
     }
 
-    async fn export(&self, after: Option<u64>) -> Result<Option<Letter>, Problem> {
+    /// For a tip whose mailbox has no row for the receiver.
+    async fn silence(&self, mut silence: Silence) -> Result<Silence, Problem> {
+        if !silence.finality.is_fit(&self.0.epochs()) {
+            let header = silence.finality.header();
+            let (tip, finality) =
+                self.0.questions.client.proven_tip(&header.chain, header.number).await?;
+            if tip.header != *header {
+                return Err(Code::Unavailable.because("the chain has just made another block"));
+            }
+            silence.finality = finality;
+        }
+        Ok(silence)
+    }
+
+    async fn export(&self, after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
         gateway.catch_up().await;
         gateway.terms().await?;
@@ -69,9 +92,13 @@ impl Outbox<'_> {
         }
         gateway.prove_all().await?;
         let (tip, _) = tokio::try_join!(gateway.due_proof(number), gateway.relay_time(0))?;
-        let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
-        let Some(source) = mailbox.source(to, Finality::of_block(tip.clone())) else {
+        if tip.header.mail.is_none() {
             return Ok(None);
+        }
+        let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
+        let finality = Finality::of_block(tip.clone());
+        let Some(source) = mailbox.source(to, finality.clone()) else {
+            return Ok(Some(encode(&self.silence(Silence { finality, mailbox }).await?)));
         };
         let (first, sent) = (after.unwrap_or(0), source.sent());
         let mut letter = self.kept(first, EXPORTED_BYTES).await?;
@@ -84,9 +111,9 @@ impl Outbox<'_> {
         let letter = letter.or_else(|| Letter::join([], &source, sent..sent).ok());
         match letter {
             Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => {
-                Ok(Some(client.renewed(&old, to, self).await?))
+                Ok(Some(encode(&client.renewed(&old, to, self).await?)))
             }
-            letter => Ok(letter),
+            letter => Ok(letter.map(|letter| encode(&letter))),
         }
     }
 }
@@ -103,8 +130,8 @@ pub(super) struct Options {
 #[utoipa::path(get, path = "/v1/chains/{name}/outbox/{to}",
     params(("name" = ChainName, Path), ("to" = ChainName, Path), Options),
     responses((status = 200, body = Binary, content_type = "application/octet-stream",
-        description = "The letter, or no bytes if the mailbox has no row for that chain. If the next \
-            messages are lost, it begins later, and may have none")))]
+        description = "The letter, or a proof that the mailbox has no row for that chain, or no bytes if \
+            there is no mailbox. If the next messages are lost, the letter begins later, and may have none")))]
 pub(super) async fn outbox(
     State(gateway): State<Arc<Gateway>>,
     Path((name, to)): Path<(ChainName, ChainName)>,
@@ -117,7 +144,7 @@ pub(super) async fn outbox(
         Outbox(&gateway, &to).export(after).await
     };
     let letter = gateway.limits.waits.take(1)?.hold(Box::pin(export)).await??;
-    send(&gateway.limits, letter.map(|letter| encode(&letter).into()).unwrap_or_default())
+    send(&gateway.limits, letter.unwrap_or_default().into())
 }
 
 impl Gateway {
@@ -137,12 +164,12 @@ impl Gateway {
                     );
                 }
                 held.sent.retain(|_, blocks| !blocks.is_empty());
-                held.sent.values().flatten().for_each(|(block, _)| _ = spent.remove(block));
+                held.sent.values().flatten().for_each(|(origin, _)| _ = spent.remove(origin));
             });
             // One that stays is found and removed after the next start.
             _ = self
                 .in_store(move |store, disk| {
-                    spent.into_iter().try_for_each(|block| disk.remove(&store.sent_path(block)))
+                    spent.into_iter().try_for_each(|origin| disk.remove(&store.sent_path(origin)))
                 })
                 .await;
         }

@@ -2,10 +2,12 @@
 //!
 //! | file | holds |
 //! |---|---|
-//! | `mailbox` | the number of the newest final block that was seen, and its mailbox |
+//! | `mailboxes/NUMBER` | the number of the newest final block that was seen, and its mailbox |
+//! | `mailbox` | the same from version 2, until there is a newer one |
 //! | `in/SENDER.NUMBER` | a letter that begins with that message, until a final block has taken it |
 //! | `in/SENDER.anchor` | a later proof for that sender's letters |
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
+//! | `out/NUMBER-ID` | those of the envelope `unproven/NUMBER-ID` that the tip has proven |
 //! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
 //! | `whole` | the number up to which no block's letters are left to fetch |
 //! | `tallies` | how far each sender's messages are counted |
@@ -26,10 +28,26 @@ use std::{
 /// Each with its receiver.
 pub(super) type Sent = Vec<(ChainName, Letter)>;
 
+/// Where the letters in a file of `out` have come from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    /// They are all that the final block with this number has sent.
+    Final(u64),
+    /// The block may have been dropped, and any final blocks may have sent them, among others.
+    Envelope((u64, BlockId)),
+}
+
 pub(super) struct Store {
     root: PathBuf,
-    /// The number in `mailbox`. Writers of one file take turns by it.
-    number: Mutex<u64>,
+    /// Writers of one file take turns by it.
+    mailboxes: Mutex<Mailboxes>,
+}
+
+/// Each has a name of its own, so a backup that is copied over the folder replaces no newer one.
+#[derive(Default)]
+struct Mailboxes {
+    newest: u64,
+    files: Vec<PathBuf>,
 }
 
 /// What a damaged file held is fetched again, if the network still has it.
@@ -49,16 +67,27 @@ fn name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 
+fn block_of(path: &Path) -> Option<(u64, BlockId)> {
+    let (number, id) = name(path).split_once('-')?;
+    number.parse().ok().zip(id.parse().ok())
+}
+
 impl Store {
     pub fn in_directory(data: &Path) -> Self {
-        Self { root: data.join("mail"), number: Mutex::default() }
+        Self { root: data.join("mail"), mailboxes: Mutex::default() }
     }
 
     pub fn load(&self, disk: &Disk) -> Result<Held, DiskError> {
-        let (number, mailbox) = read(&self.root.join("mailbox"))?.unwrap_or_default();
         let whole = read(&self.root.join("whole"))?.unwrap_or_default();
-        let mut held = Held { number, mailbox, whole, ..Held::default() };
-        *self.number.lock() = number;
+        let mut held = Held { whole, ..Held::default() };
+        let mut files = self.list(disk, "mailboxes")?;
+        files.push(self.root.join("mailbox"));
+        for path in &files {
+            if let Some(newer) = read::<(u64, Mailbox)>(path)?.filter(|it| it.0 > held.number) {
+                (held.number, held.mailbox) = newer;
+            }
+        }
+        *self.mailboxes.lock() = Mailboxes { newest: held.number, files };
         let mut letters = Vec::new();
         for path in self.list(disk, "in")? {
             letters.extend(read::<Letter>(&path)?);
@@ -74,18 +103,17 @@ impl Store {
             }
         }
         for path in self.list(disk, "out")? {
-            let Ok(block) = name(&path).parse() else { continue };
-            match read(&path)? {
-                Some(sent) => held.note_sent(block, &sent),
-                None => held.whole = held.whole.min(block.saturating_sub(1)),
+            let whole = name(&path).parse().ok().map(Origin::Final);
+            let Some(origin) = whole.or(block_of(&path).map(Origin::Envelope)) else { continue };
+            match (read(&path)?, origin) {
+                (Some(sent), _) => held.note_sent(origin, &sent),
+                (None, Origin::Final(block)) => {
+                    held.whole = held.whole.min(block.saturating_sub(1))
+                }
+                (None, Origin::Envelope(_)) => {}
             }
         }
-        for path in self.list(disk, "unproven")? {
-            let parts = name(&path).split_once('-');
-            held.unproven.extend(
-                parts.and_then(|(number, id)| number.parse::<u64>().ok().zip(id.parse().ok())),
-            );
-        }
+        held.unproven.extend(self.list(disk, "unproven")?.iter().filter_map(|path| block_of(path)));
         Ok(held)
     }
 
@@ -113,8 +141,11 @@ impl Store {
         self.root.join(format!("in/{from}.{}", first.map_or("anchor".into(), |it| it.to_string())))
     }
 
-    pub fn sent_path(&self, block: u64) -> PathBuf {
-        self.root.join(format!("out/{block}"))
+    pub fn sent_path(&self, origin: Origin) -> PathBuf {
+        self.root.join(match origin {
+            Origin::Final(number) => format!("out/{number}"),
+            Origin::Envelope((number, id)) => format!("out/{number}-{id}"),
+        })
     }
 
     pub fn keep_letter(&self, disk: &Disk, letter: &Letter) -> Result<(), DiskError> {
@@ -128,21 +159,23 @@ impl Store {
         mailbox: &Mailbox,
         sent: &Sent,
     ) -> Result<(), DiskError> {
-        self.keep_sent(disk, block, sent)?;
-        let mut number = self.number.lock();
-        if block > *number {
-            disk.write(&self.root.join("mailbox"), &encode(&(block, mailbox)))?;
-            *number = block;
+        let mut mailboxes = self.mailboxes.lock();
+        if !sent.is_empty() {
+            disk.write(&self.sent_path(Origin::Final(block)), &encode(sent))?;
+        }
+        if block > mailboxes.newest {
+            let path = self.root.join(format!("mailboxes/{block}"));
+            disk.write(&path, &encode(&(block, mailbox)))?;
+            mailboxes.newest = block;
+            mailboxes.files.retain(|old| *old != path && disk.remove(old).is_err());
+            mailboxes.files.push(path);
         }
         Ok(())
     }
 
     /// What the file has for other receivers stays.
-    pub fn keep_sent(&self, disk: &Disk, block: u64, sent: &Sent) -> Result<(), DiskError> {
-        if sent.is_empty() {
-            return Ok(());
-        }
-        let (path, _turn) = (self.sent_path(block), self.number.lock());
+    pub fn add_sent(&self, disk: &Disk, origin: Origin, sent: &Sent) -> Result<(), DiskError> {
+        let (path, _turn) = (self.sent_path(origin), self.mailboxes.lock());
         let mut all: Sent = read(&path)?.unwrap_or_default();
         all.retain(|(old, _)| sent.iter().all(|(new, _)| old != new));
         all.extend_from_slice(sent);
@@ -158,7 +191,7 @@ impl Store {
     }
 
     pub fn keep_tallies(&self, disk: &Disk, all: &Tallies) -> Result<(), DiskError> {
-        let _turn = self.number.lock();
+        let _turn = self.mailboxes.lock();
         disk.write(&self.root.join("tallies"), &encode(all))
     }
 
@@ -179,16 +212,20 @@ impl Store {
         disk.write(&self.unproven_path(block), &encode(envelope))
     }
 
-    pub fn sent(&self, block: u64, to: &ChainName) -> Result<Option<Letter>, DiskError> {
-        let sent: Sent = read(&self.sent_path(block))?.unwrap_or_default();
+    pub fn is_sound(&self, origin: Origin) -> bool {
+        matches!(read::<Sent>(&self.sent_path(origin)), Ok(Some(_)))
+    }
+
+    pub fn sent(&self, origin: Origin, to: &ChainName) -> Result<Option<Letter>, DiskError> {
+        let sent: Sent = read(&self.sent_path(origin))?.unwrap_or_default();
         Ok(sent.into_iter().find(|(receiver, _)| receiver == to).map(|(_, letter)| letter))
     }
 }
 
 impl Held {
-    pub fn note_sent(&mut self, block: u64, sent: &Sent) {
+    pub fn note_sent(&mut self, origin: Origin, sent: &Sent) {
         for (to, letter) in sent {
-            self.sent.entry(to.clone()).or_default().insert(block, letter.numbers());
+            self.sent.entry(to.clone()).or_default().insert(origin, letter.numbers());
         }
     }
 }

@@ -1,6 +1,7 @@
 //! How many messages each sender has sent, and whether that is all.
 //!
-//! Only a bundle shows the count. So if a sender's last blocks have expired unread, any number may wait.
+//! Only a mailbox shows the count. So if a sender's last blocks have expired unread, and validators do not
+//! have its mailbox, any number may wait.
 
 use super::keep::PAUSE;
 use crate::Gateway;
@@ -37,6 +38,15 @@ impl super::Office {
         tally.block = tally.block.max(header.number);
         tally.time_ms = tally.time_ms.max(header.mail.as_ref().map_or(0, |mail| mail.time_ms));
     }
+
+    fn doubt(&self, tip: &Header) {
+        let mut all = self.tallies.lock();
+        let tally = all.entry(tip.chain.clone()).or_default();
+        if tip.number > tally.expired {
+            tracing::warn!(from = %tip.chain, "a sender's last blocks have expired unread: import its letters");
+            tally.expired = tip.number;
+        }
+    }
 }
 
 impl Gateway {
@@ -53,11 +63,16 @@ impl Gateway {
         };
         if let Some(sent) = sent {
             self.office.count(header, sent);
-        } else {
-            let from = header.chain.clone();
-            tracing::warn!(%from, "a sender's last blocks have expired unread: import its letters");
-            self.office.tallies.lock().entry(from).or_default().expired =
-                header.number.max(tally.expired);
+            return Ok(());
+        }
+        match self.questions.client.mailbox(header).await.map_err(Problem::from) {
+            Ok(mailbox) => self.office.count(header, mailbox.sent(&self.chain)),
+            Err(problem) => {
+                self.office.doubt(header);
+                if problem.code.is_passing() {
+                    return Err(problem);
+                }
+            }
         }
         Ok(())
     }

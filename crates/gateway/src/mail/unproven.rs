@@ -3,13 +3,12 @@
 //! The tip's mailbox has every message that the chain has sent in its logs, and the tip's proof never
 //! expires. So it decides for each such message, and its envelope stays on disk until it has.
 
-use super::{keep::PAUSE, outbox::Outbox, store::Sent};
+use super::{keep::PAUSE, outbox::Outbox, store::Origin};
 use crate::{DiskError, Gateway, ledger::disk_fails};
-use bytes::Bytes;
 use lattice_client::blocking;
 use lattice_http::{Problem, wire::BlockStatus};
 use lattice_mail::{Finality, Letter, Opened};
-use lattice_protocol::{BlockId, Proof};
+use lattice_protocol::{BlockId, ChainName, Proof};
 use std::{convert::Infallible, io::ErrorKind::NotFound};
 use tokio::time::{sleep, timeout};
 
@@ -68,34 +67,49 @@ impl Gateway {
     async fn prove(&self, block: (u64, BlockId), tip: &Proof) -> Result<(), Problem> {
         let envelope = self.in_store(move |store, _| store.unproven(block)).await;
         let Some(envelope) = envelope.map_err(|_| disk_fails())? else { return Ok(()) };
-        let sent = self.truly_sent(block.0, envelope, tip).await?;
-        let kept = sent.clone();
-        let write = self.in_store(move |store, disk| store.keep_sent(disk, block.0, &kept));
-        write.await.map_err(|_| disk_fails())?;
-        self.office.change(|held| held.note_sent(block.0, &sent));
+        let (bytes, finality) = (envelope.clone(), Finality::of_block(tip.clone()));
+        let opened = blocking(move || Opened::new(&bytes)).await.map_err(super::wrong)?;
+        // The tip may be this block under another id, and then this is the chain's only mailbox.
+        if (block.0, Some(opened.mailbox.root())) == (tip.header.number, tip.header.mailbox()) {
+            self.keep_mail(tip, &envelope).await;
+        }
+        let (mailbox, mut outcome) = (self.mailbox_of(tip.header.tip()).await?, Ok(()));
+        for to in Vec::from_iter(opened.envelope.receivers()) {
+            let both =
+                opened.letter(to, finality.clone()).zip(mailbox.source(to, finality.clone()));
+            let Some((own, source)) = both else { continue };
+            match self.prove_letter(block, to, Letter { source, ..own }, tip).await {
+                // A lost message stops only its own pair.
+                Err(problem) if !problem.code.is_passing() => outcome = Err(problem),
+                other => other?,
+            }
+        }
+        outcome?;
         let remove = self.in_store(move |store, disk| disk.remove(&store.unproven_path(block)));
         remove.await.map_err(|_| disk_fails())
     }
 
-    /// The letters of an envelope that the tip proves, unless they are kept already.
-    async fn truly_sent(&self, number: u64, envelope: Bytes, tip: &Proof) -> Result<Sent, Problem> {
-        let (bytes, finality) = (envelope.clone(), Finality::of_block(tip.clone()));
-        let opened = blocking(move || Opened::new(&bytes)).await.map_err(super::wrong)?;
-        // The tip may be this block under another id, and then this is the chain's only mailbox.
-        if (number, Some(opened.mailbox.root())) == (tip.header.number, tip.header.mailbox()) {
-            self.keep_mail(tip, &envelope).await;
+    /// Files a letter of the block's envelope if the tip proves it, unless it is kept already.
+    async fn prove_letter(
+        &self,
+        block: (u64, BlockId),
+        to: &ChainName,
+        claim: Letter,
+        tip: &Proof,
+    ) -> Result<(), Problem> {
+        let origin = Origin::Envelope(block);
+        let is_kept = self.office.held.borrow().sent.get(to).is_some_and(|all| {
+            all.contains_key(&origin) || all.contains_key(&Origin::Final(block.0))
+        });
+        if is_kept {
+            return Ok(());
         }
-        let (mailbox, mut sent) = (self.mailbox_of(tip.header.tip()).await?, Sent::new());
-        for to in Vec::from_iter(opened.envelope.receivers()) {
-            let is_kept =
-                self.office.held.borrow().sent.get(to).is_some_and(|it| it.contains_key(&number));
-            let both =
-                opened.letter(to, finality.clone()).zip(mailbox.source(to, finality.clone()));
-            let Some((own, source)) = both.filter(|_| !is_kept) else { continue };
-            let (claim, shelf) = (Letter { source, ..own }, Outbox(self, to));
-            let letter = self.questions.client.proven(tip, to, claim, &shelf).await?;
-            sent.extend(letter.map(|letter| (to.clone(), letter)));
-        }
-        Ok(sent)
+        let letter = self.questions.client.proven(tip, to, claim, &Outbox(self, to)).await?;
+        let Some(sent) = letter.map(|letter| vec![(to.clone(), letter)]) else { return Ok(()) };
+        let write =
+            self.in_store(move |store, disk| store.add_sent(disk, origin, &sent).map(|()| sent));
+        let sent = write.await.map_err(|_| disk_fails())?;
+        self.office.change(|held| held.note_sent(origin, &sent));
+        Ok(())
     }
 }

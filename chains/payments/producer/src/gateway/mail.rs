@@ -23,6 +23,20 @@ pub struct Inbox {
     pub held_up: BTreeMap<String, Peer>,
 }
 
+impl Inbox {
+    /// Leaves half of the arrivals. The senders take turns, in an order that is drawn anew.
+    pub fn halve(&mut self) {
+        let senders = self.arrivals.chunk_by(|one, next| one.0 == next.0);
+        let rounds = senders.flat_map(|all| 0..all.len()).enumerate();
+        let mut turns =
+            Vec::from_iter(rounds.map(|(at, round)| (round, rand::random::<u32>(), at)));
+        turns.sort_unstable();
+        turns.truncate(turns.len() / 2);
+        turns.sort_unstable_by_key(|(.., at)| *at);
+        self.arrivals = turns.into_iter().map(|(.., at)| self.arrivals[at].clone()).collect();
+    }
+}
+
 /// What the inbox says of one sender.
 #[derive(Deserialize)]
 pub struct Peer {

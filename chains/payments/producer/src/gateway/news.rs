@@ -43,7 +43,7 @@ impl Gateway {
             }
             let mut alike = on_disk.get(&head).cloned().unwrap_or_default();
             let news = if store.ledger().abroad().is_ok() {
-                match self.final_body(number, &alike).await {
+                match self.final_body(number, &mut id, &alike).await {
                     Err(Error::Gone(_)) if !alike.is_empty() => Some(News::Alike(alike)),
                     body => body?.map(News::Final),
                 }
@@ -66,14 +66,36 @@ impl Gateway {
         Ok(missing)
     }
 
-    /// The body of a final block, unless that leaves the head as it is. It is fetched if it is not `known`.
-    async fn final_body(&self, number: u64, known: &[Vec<u8>]) -> Result<Option<Vec<u8>>, Error> {
+    /// The header of a final block. An archive that has lost the proof knows it only by its `id`,
+    /// which is another block's if its child's header was gone.
+    async fn final_header(&self, number: u64, id: &str) -> Result<Header, Error> {
+        match self.header(&format!("chains/{}/final/{number}", self.chain)).await {
+            Err(gone @ Error::Gone(_)) => {
+                let by_id = self.header(&format!("blocks/{id}")).await.ok();
+                by_id.filter(|it| it.number == number && it.id().to_string() == id).ok_or(gone)
+            }
+            header => header,
+        }
+    }
+
+    async fn header(&self, path: &str) -> Result<Header, Error> {
         #[derive(Deserialize)]
-        struct Final {
+        struct Answer {
             header: Header,
         }
-        let path = format!("chains/{}/final/{number}", self.chain);
-        let Final { header } = self.get(&path).await?.json().await?;
+        Ok(self.get(path).await?.json::<Answer>().await?.header)
+    }
+
+    /// The body of a final block, unless that leaves the head as it is. It is fetched if it is not `known`.
+    /// `id` becomes the parent's.
+    async fn final_body(
+        &self,
+        number: u64,
+        id: &mut String,
+        known: &[Vec<u8>],
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let header = self.final_header(number, id).await?;
+        *id = header.parent.to_string();
         if header.head == header.parent_head {
             return Ok(None);
         }

@@ -1,0 +1,203 @@
+"""Cases on a gateway's files of mail, and on imports. cases.py runs them."""
+
+import shutil
+from time import sleep
+from typing import Any
+
+from acts import bring_back, each
+from kept_mail_cases import begin, hand_over, outlast, says, two_banks, wait_until_gone
+from mail_cases import Bank, is_sound, make_people
+from net import Net, Server
+from postman import ZERO, Chain, sending, until
+
+PAYMENTS = [b"payment %d" % number for number in range(4)]
+AT_HOME = "transfer", "--from", "ann.key", "--to", "bob.key", "--amount", 5
+
+
+def paying(*numbers: int) -> bytes:
+    return sending(("shop", PAYMENTS[number]) for number in numbers)
+
+
+def queue(chain: Chain, parent: str, body: bytes) -> str:
+    bundle = chain.insist(f"/prepare?parent={parent}", body).body
+    return str(chain.insist(f"/blocks?parent={parent}", bundle).json()["id"])
+
+
+def submit(net: Net, *bodies: bytes) -> Any:
+    """Makes final blocks without the gateway, and gives the last."""
+    for body in bodies:
+        (net.folder / "body").write_bytes(body)
+        block = net.cli("submit", "bank", "body", "--key", "a.key")["got"]
+    return block
+
+
+def lose_mailboxes(net: Net) -> None:
+    """As if the chains had been idle for a day when the validators were upgraded from version 2."""
+    each(Server.pause, net.v)
+    for server in net.v:
+        shutil.rmtree(server.data / "mailboxes", ignore_errors=True)
+    each(Server.resume, net.v)
+
+
+def after_a_drop(net: Net, dropped: list[bytes], final: list[bytes]) -> list[bytes]:
+    """What the outbox has a day after some blocks were dropped, and others were made in their place."""
+    begin(net, 30)
+    bank, shop = Chain(net, "bank", "", "--burst", 1, every_ms=8000), Chain(net, "shop", "")
+    block = bank.make(b"opening")["id"]
+    for body in dropped:
+        block = queue(bank, block, b"N" + (3000).to_bytes(4, "little") + body)
+    until("they are dropped", lambda: bank.insist(f"/v1/blocks/{block}").json()["stage"] == "dropped")
+    bank.gateway.kill()
+    last = submit(net, *final)
+    bring_back([bank.gateway])
+    outlast(net, last)
+    return hand_over(bank, shop, 0)
+
+
+def dropped_mail(net: Net) -> bool:
+    """A dropped block has only the first message of the final block with its number (P113; bug 1160)."""
+    return after_a_drop(net, [paying(0)], [paying(0, 1), paying(2)]) == PAYMENTS[:3] and is_sound(net)
+
+
+def shifted_mail(net: Net) -> bool:
+    """A dropped block's messages are spread over several final ones (P113; bug 1360)."""
+    final = [b"nothing", paying(0), paying(1, 2)]
+    return after_a_drop(net, [paying(0, 1)], final) == PAYMENTS[:3] and is_sound(net)
+
+
+def half_proven_mail(net: Net) -> bool:
+    """A lost message to one receiver does not hold back a block's letter to another (P113; bug 1363)."""
+    begin(net)
+    bank = Chain(net, "bank", "", "--burst", 1, every_ms=1000)
+    shop = Chain(net, "shop", "")
+    bundle = bank.insist("/prepare", sending([("bank", b"first")]) + paying(0)).body
+    # No letter can be written, so the block stays in the queue however soon it is final.
+    (bank.gateway.data / "mail").mkdir(exist_ok=True)
+    (obstacle := bank.gateway.data / "mail/out").touch()
+    bank.insist(f"/blocks?wait=final&parent={ZERO}", bundle)
+    bank.gateway.kill()
+    obstacle.unlink()
+    lost = submit(net, sending([("bank", b"lost")]))
+    sleep(12)
+    submit(net, b"a tip whose bundle outlasts the others")
+    outlast(net, lost)
+    wait_until_gone(net, "/v1/chains/bank/final/1")
+    bring_back([bank.gateway])
+    until("the queue is empty", lambda: not list(bank.gateway.data.glob("queue/*")))
+    return hand_over(bank, shop, 0) == PAYMENTS[:1] and is_sound(net)
+
+
+def damaged_mail(net: Net) -> bool:
+    """A running gateway mends a file of sent letters that nobody reads (P113; bug 1361)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    last = bank.make(paying(0))
+    until("it is filed", (bank.gateway.data / "mail/whole").exists)
+    bank.gateway.damage("flip", "mail/out/1")
+    outlast(net, last)
+    return hand_over(bank, shop, 0) == PAYMENTS[:1]
+
+
+def overlaid_mailbox(net: Net) -> bool:
+    """A backup is copied over the folder that has the chain's only mailbox (P89, P301; bug 1167)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(paying(0))
+    until("it is filed", (bank.gateway.data / "mail/whole").exists)
+    bank.gateway.copy_disk()
+    outlast(net, bank.make(paying(1)))
+    lose_mailboxes(net)
+    bank.gateway.overlay(1)
+    bring_back([bank.gateway])
+    bank.make(paying(2))
+    until("one is left", lambda: [it.name for it in bank.gateway.data.glob("mail/mailboxes/*")] == ["3"])
+    return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
+
+
+def repeated_import(net: Net) -> bool:
+    """Neither an import nor its repeat gets 200 until the letter is on disk (P304; bug 1164)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(paying(0))
+    letter = bank.insist("/outbox/shop?after=0").body
+    (shop.gateway.data / "mail").mkdir(exist_ok=True)
+    (obstacle := shop.gateway.data / "mail/in").touch()
+    answers = [shop.call("/inbox", letter, 3).status for _ in range(2)]
+    assert 200 not in answers, answers
+    obstacle.unlink()
+    shop.insist("/inbox", letter)
+    shop.gateway.kill()
+    bring_back([shop.gateway])
+    return bool(shop.peer("bank")["ready"] == 1 and is_sound(net))
+
+
+def silent_partner(net: Net) -> bool:
+    """An idle partner has never paid. The validators show that, or else an import does (P304; bug 1166)."""
+    begin(net)
+    east, west = two_banks(net)
+    gateway = west.chain.gateway
+    gateway.kill()
+    outlast(net, east.command(*AT_HOME, *east.at))
+    bring_back([gateway])
+    until("it has counted", (gateway.data / "mail/tallies").exists)
+    assert says(west, 0, "receive", "--wait-ms", 0) == "no message is waiting\n"
+
+    lose_mailboxes(net)
+    gateway.wipe()
+    bring_back([gateway])
+    until("the doubt shows", lambda: west.chain.peer("east").get("uncertain"), 30)
+    assert "/outbox/west?after=0" in says(west, 1, "receive", "--wait-ms", 0)
+    assert hand_over(east.chain, west.chain, 0) == []
+    gateway.kill()
+    bring_back([gateway])
+    assert says(west, 0, "receive", "--wait-ms", 3000) == "no message is waiting\n"
+
+    east.command(*AT_HOME, "--to-chain", "west", *east.at)
+    west.chain.insist("/inbox", east.chain.insist("/outbox/north").body, 409, "is not what east has sent")
+    forged = east.chain.insist("/outbox/north").body.replace(b"west", b"wast")
+    west.chain.insist("/inbox", forged, 409, "is not what east has sent")
+    return bool(is_sound(net))
+
+
+def proofless_sync(net: Net) -> bool:
+    """An old ledger catches up over a block that the archive holds without a proof (P307; bug 1162)."""
+    begin(net)
+    make_people(net)
+    east = Bank(net, "east", ["west"])
+    gateway, ledger = east.chain.gateway, net.folder / "east.ledger"
+    gateway.kill()
+    gateway.command += ["--archive", str(gateway.home / "archive")]
+    bring_back([gateway])
+    shutil.copy(ledger, net.folder / "old.ledger")
+    blocks = [east.command(*AT_HOME, *east.at) for _ in range(3)]
+    wait_until_gone(net, "/v1/chains/east/final/2")
+    gateway.kill()
+    (gateway.home / "archive/final/0/2.json").write_bytes(b"damaged")
+    bring_back([gateway])
+
+    def proofs() -> list[bool]:
+        return [bool(it["proof"]) for it in east.chain.call("/history?after=0").json().get("blocks", [])]
+
+    until("the archive has it without a proof", lambda: proofs() == [True, False, True])
+    east.name = "old"
+    return blocks[-1]["head"] in says(east, 0, "sync")
+
+
+def busy_partner(net: Net) -> bool:
+    """A block that cannot take all payments takes some from each partner (P111; bug 1362)."""
+    begin(net, 86400)
+    make_people(net)
+    west = Bank(net, "west", ["east", "north"], "--fuel", 10**7, every_ms=2000)
+    for name, count in (("east", 1000), ("north", 3)):
+        payees = [number.to_bytes(32, "big") for number in range(1, count + 1)]
+        body = sending(("west", bytes(33) + payee + (10).to_bytes(8, "little") + b"\0") for payee in payees)
+        Chain(net, name, "").make(body)
+    until("all have come", lambda: [west.chain.peer(it).get("ready") for it in ("east", "north")] == [1000, 3])
+    assert "do not fit one block" in says(west, 0, "receive")
+    return bool(west.chain.peer("north")["received"] == 3 < west.chain.peer("east")["received"] and is_sound(net))
+
+
+CASES = (
+    *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
+    *(repeated_import, silent_partner, proofless_sync, busy_partner),
+)
