@@ -8,6 +8,6 @@
 
 **The fix** has two parts. The receiver takes the count from [the mailbox that validators keep](bug-1220-idle-mailbox.md), so there is seldom a doubt. They lack that of a chain which was idle before their upgrade. So `/outbox` also gives the tip's proof with the whole mailbox if that has no row, and `/inbox` verifies it. Two neighbouring rows would be shorter, but need more code for a rare request.
 
-**The test** is the case `silent_partner`, which plays both parts and fails without the fix. The case `unread_mail` now demands the exact count where it demanded `uncertain`.
+**The test** is the case `silent_partner`, which plays both parts and fails without the fix. The case `renewed_silence` crosses a change of validators. It failed on the first try, which renewed the proof only once it had stopped counting at the sender. The case `unread_mail` now demands the exact count where it demanded `uncertain`.
 
 **What it cost.** `/outbox` gives up to about 2 MB where it gave no bytes. A gateway of version 2 answers both with 400.

@@ -1,11 +1,10 @@
 """Cases on a gateway's files of mail, and on imports. cases.py runs them."""
 
 import shutil
-from time import sleep
 from typing import Any
 
 from acts import bring_back, each
-from kept_mail_cases import begin, hand_over, outlast, says, two_banks, wait_until_gone
+from kept_mail_cases import begin, change_validators, hand_over, outlast, says, two_banks, wait_until_gone
 from mail_cases import Bank, is_sound, make_people
 from net import Net, Server
 from postman import ZERO, Chain, sending, until
@@ -78,10 +77,12 @@ def half_proven_mail(net: Net) -> bool:
     bank.gateway.kill()
     obstacle.unlink()
     lost = submit(net, sending([("bank", b"lost")]))
-    sleep(12)
-    submit(net, b"a tip whose bundle outlasts the others")
-    outlast(net, lost)
-    wait_until_gone(net, "/v1/chains/bank/final/1")
+    paths = f"/v1/blocks/{lost['id']}/bundle", "/v1/chains/bank/final/1"
+
+    def are_gone() -> bool:
+        return all(net.ask(v, path)["status"] == 410 for path in paths for v in net.v)
+
+    until("both have expired, while the chain goes on", lambda: submit(net, b"nothing") and are_gone(), 200)
     bring_back([bank.gateway])
     until("the queue is empty", lambda: not list(bank.gateway.data.glob("queue/*")))
     return hand_over(bank, shop, 0) == PAYMENTS[:1] and is_sound(net)
@@ -159,6 +160,18 @@ def silent_partner(net: Net) -> bool:
     return bool(is_sound(net))
 
 
+def renewed_silence(net: Net) -> bool:
+    """An idle chain still proves that it has sent nothing when its epoch's keys no longer count (bug 1166)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(b"nothing")
+    old = bank.insist("/outbox/shop").body
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    until("the old proof is refused", lambda: b"no longer counts" in shop.call("/inbox", old).body)
+    imported = shop.insist("/inbox", bank.insist("/outbox/shop").body).json()
+    return bool(imported == {"from": "bank", "first": 0, "next": 0})
+
+
 def proofless_sync(net: Net) -> bool:
     """An old ledger catches up over a block that the archive holds without a proof (P307; bug 1162)."""
     begin(net)
@@ -199,5 +212,5 @@ def busy_partner(net: Net) -> bool:
 
 CASES = (
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
-    *(repeated_import, silent_partner, proofless_sync, busy_partner),
+    *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
 )

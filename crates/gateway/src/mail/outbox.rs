@@ -68,9 +68,11 @@ impl Outbox<'_> {
         read.await.map_err(|_| disk_fails())
     }
 
-    /// For a tip whose mailbox has no row for the receiver.
+    /// For a tip whose mailbox has no row for the receiver. The last epoch's proof could stop counting
+    /// on its way there.
     async fn silence(&self, mut silence: Silence) -> Result<Silence, Problem> {
-        if !silence.finality.is_fit(&self.0.epochs()) {
+        let epoch = self.0.client.validator_set().epoch();
+        if !silence.finality.is_fit(&(epoch..=epoch)) {
             let header = silence.finality.header();
             let (tip, finality) =
                 self.0.questions.client.proven_tip(&header.chain, header.number).await?;
