@@ -61,6 +61,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
 | [slow-backers](slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
 | [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
+| [switching-on-a-rule](switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
 | [the-findings-replayed](the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
@@ -69,6 +70,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | **Tests and reviews** | | |
 | [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 | [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
+| [milder-checks](milder-checks.md) | The checks that had become milder by version 2, each read against its earlier form. |  |
 
 ## The first round, up to commit f62fe12
 
@@ -490,9 +492,16 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | **open** |
 | [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | **open** |
 | [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | **open** |
+| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **open** |
+| [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **open** |
+| [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
 | [1161](bug-1161-a-twins-children.md) | A twin's children were called orphans. | fixed |
+| [1162](bug-1162-sync-without-a-proof.md) | `sync` could not pass a block that the archive held without a proof. | fixed |
 | [1163](bug-1163-an-archived-twin.md) | An archive denied a bundle that it held under another id. | fixed |
+| [1164](bug-1164-import-not-on-disk.md) | The repeat of an import got 200 while nothing was on disk. | fixed |
 | [1165](bug-1165-the-same-body.md) | A repeat with another envelope was called expired. | fixed |
+| [1166](bug-1166-silent-partner.md) | An idle partner that had never paid stayed `uncertain`. | fixed |
+| [1167](bug-1167-backup-over-mailbox.md) | A backup replaced the chain's mailbox with an older one. | fixed |
 | [1168](bug-1168-a-repeat-on-a-twin.md) | A repeat on a twin's old id was called untaken. | fixed |
 | [1170](bug-1170-an-import-gave-up.md) | An import gave up bundles that validators had. | fixed |
 | [1171](bug-1171-a-late-restore.md) | A late restore deleted queued blocks above the tip. | fixed |
@@ -502,8 +511,17 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1176](bug-1176-a-restore-overwrote-a-block.md) | Restoring a backup overwrote a sound queued block. | fixed |
 | [1177](bug-1177-a-restore-revived-a-token.md) | Restoring a backup brought back a replaced token. | fixed |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
-| [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | **open** |
+| [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | fixed |
+| [1221](bug-1221-output-over-a-key.md) | A command's output could replace a key or a ledger. | fixed |
+| [1222](bug-1222-letters-at-a-crossing.md) | A crossing deleted a final block whose letters were only in memory. | fixed |
+| [1223](bug-1223-stored-in-an-earlier-epoch.md) | A new disk did not take up what an earlier epoch had stored. | fixed |
 | [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
 | [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **open** |
 | [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
 | [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **open** |
+| [1360](bug-1360-outbox-order.md) | The outbox read its files in the order of blocks. | fixed |
+| [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
+| [1362](bug-1362-busy-partner.md) | A busy partner kept `receive` from taking the payments of others. | fixed |
+| [1363](bug-1363-half-proven-mail.md) | One lost message held back a block's letters to other chains. | fixed |
+| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **open** |
+| [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | **open** |

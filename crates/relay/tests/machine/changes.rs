@@ -489,7 +489,7 @@ fn a_rival_link_of_retired_keys_misleads_no_verifier_that_has_the_true_one() {
     let old = network(4, 1);
     let (new, mut rival) = [1, 2].map(|coming| old.clone().hand_over(&plus(&old, coming))).into();
     let forged = final_block(&mut rival, 0);
-    assert_eq!(forged.verify(&new.validator_set), Err(ProofError::OtherGenesis));
+    assert_eq!(forged.verify(&new.validator_set), Err(ProofError::RivalLink));
 }
 
 #[test]
