@@ -57,6 +57,7 @@ pub(super) fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
         "{}, and an earlier post may have brought this block: post it again with parent={parent}",
         why.detail
     ))
+    .retry_in(1000)
 }
 
 impl Gateway {

@@ -36,6 +36,8 @@ use utoipa::{
 const START_TIME: Duration = Duration::from_secs(5);
 /// How long a post waits to hear that an outage is over.
 const LOOK_TIME: Duration = Duration::from_millis(500);
+/// How long a post that may repeat a final block waits for the network, before it is left in doubt.
+const OUTAGE_TIME: Duration = Duration::from_secs(20);
 const DEFAULT_WAIT_MS: u64 = 60_000;
 const LONGEST_WAIT_MS: u64 = 600_000;
 
@@ -145,15 +147,16 @@ async fn post_block(
     let look = gateway.catch_up();
     let (received, _) =
         tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
-    let (bundle, upload) = received.map_err(unread)?;
+    let (bundle, mut upload) = received.map_err(unread)?;
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
-    let (post, taker) = (
-        Post {
-            bundle,
-            parent: options.parent.map(|id| gateway.twin_of(id)),
+    let (gateway, mut status) = loop {
+        let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
+        let (parent, taker) = (options.parent.map(|id| gateway.twin_of(id)), gateway.clone());
+        let post = Post {
+            bundle: bundle.clone(),
+            parent,
             head: options.head,
             work: Work {
                 cpu_ms: options.cpu_ms.map(u32::from),
@@ -163,14 +166,24 @@ async fn post_block(
             current: options.current,
             prepared: None,
             is_placed: false,
-        },
-        gateway.clone(),
-    );
-    let accepted = tokio::spawn(async move {
-        let _held = (turn, upload);
-        taker.accept(post).await
-    });
-    let mut status = accepted.await.map_err(|error| Code::Internal.because(error))??;
+        };
+        let accepted = tokio::spawn(async move {
+            let _turn = turn;
+            (taker.accept(post).await, upload)
+        });
+        let answer;
+        (answer, upload) = accepted.await.map_err(|error| Code::Internal.because(error))?;
+        // Only the network can say whether it repeats a final block, and a short outage may end.
+        let may_learn = arrived.elapsed() < OUTAGE_TIME
+            && parent.is_some_and(|id| gateway.ledger.borrow().may_lack_child_of(id));
+        match answer {
+            Err(doubt) if doubt.code == Code::Internal && may_learn => {
+                upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
+            }
+            answer => break (gateway, answer?),
+        }
+    };
+    drop((bundle, upload));
     let awaited = match options.wait {
         None => Stage::Received,
         Some(Awaited::Saved) => Stage::Saved,

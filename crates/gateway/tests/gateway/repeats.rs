@@ -1,6 +1,10 @@
 //! Bug 200. A repeat of a queued block is never told that it is not taken.
 
-use crate::stand_in::{Validators, ZEROS, no};
+use crate::{
+    archives::{keep_only, three_blocks},
+    key_changes::copy_of,
+    stand_in::{Validators, ZEROS, no, until},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
 use lattice_protocol::USUAL_BUNDLE_BYTES;
@@ -79,4 +83,22 @@ async fn a_repeat_of_either_of_two_queued_siblings_is_known() {
     for (bundle, status) in [("one", 200), ("two", 200), ("three", 503)] {
         assert_eq!(gateway.post(&query, bundle).await.0, status, "{bundle}");
     }
+}
+
+/// Bug 1342.
+#[tokio::test]
+async fn a_short_outage_leaves_the_repeat_of_a_final_block_in_no_doubt() {
+    let (validators, earlier, _archive, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs);
+    let queue = earlier.data.path().join("queue");
+    until(async || fs::read_dir(&queue).ok()?.next().is_none().then_some(())).await;
+    validators.script(|_, _| no(Code::NotSynced));
+    let gateway = validators.gateway_on(copy_of(&earlier), None).await;
+    let recovery = async {
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        keep_only(&validators, &proofs);
+    };
+    let query = format!("parent={ZEROS}");
+    let ((status, body), ()) = tokio::join!(gateway.post(&query, "a"), recovery);
+    assert_eq!((status, &body["id"]), (200, &serde_json::json!(proofs[0].ruling.block)), "{body}");
 }
