@@ -34,8 +34,8 @@ pub(super) struct Post {
     pub head: Option<Head>,
     pub work: Work,
     pub arrived: Instant,
-    /// Whether it must go by all that was final when it arrived, if its poster has said.
-    pub current: Option<bool>,
+    /// Whether it must go by all that was final when it arrived.
+    pub current: bool,
     /// What it is, if the look that it waited for has brought no news.
     pub prepared: Option<Draft>,
     /// Whether its parent has been found, and is not below the final tip.
@@ -119,10 +119,11 @@ impl Gateway {
         status.ok_or_else(|| in_doubt(&problem, child.parent))
     }
 
-    /// Within a burst of posts the newest proven terms will do. A refusal is a promise, and its poster
-    /// may just have changed the terms, so that takes current ones.
+    /// Anybody may have the producer's key, so a post takes a current look unless it has waived that.
+    /// A refusal is a promise, and its poster may just have changed the terms, so that always takes one.
     async fn decide_surely(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
-        if post.current.unwrap_or_else(|| self.ledger.borrow().may_be_overtaken(post.arrived)) {
+        // In an outage a new block gets 503 whatever the tip is.
+        if post.current && self.ledger.borrow().freshness.is_moving() {
             let prepared = async { Ok(self.prepare(post).await) };
             post.prepared = tokio::try_join!(self.confirm(post.arrived), prepared)?.1;
         } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
@@ -167,7 +168,8 @@ impl Gateway {
         };
         let (terms, is_sure) = {
             let ledger = self.ledger.borrow();
-            (ledger.terms.clone()?, ledger.freshness.is_sure())
+            let has_looked = !post.current || ledger.freshness.is_current_for(post.arrived);
+            (ledger.terms.clone()?, ledger.freshness.is_sure() && has_looked)
         };
         let parent = self.parent(&terms, post.parent).await?;
         post.is_placed = parent.number >= self.ledger.borrow().final_number();
@@ -191,14 +193,12 @@ impl Gateway {
         let may_sign = self.ledger.borrow().may_sign();
         may_sign.map_err(|problem| self.turn_away(problem))?;
         self.may_take(&terms, is_sure, parent, &post)?;
-        let (arrived, draft) = (post.arrived, self.draft(&terms, parent, post).await?);
+        let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
         self.has_place(&draft, parent)?;
-        let interval = Duration::from_millis(terms.interval_ms.into());
-        self.change(|ledger| ledger.rhythm.note(&draft.header.body, arrived, interval));
         self.enqueue(draft).await
     }
 

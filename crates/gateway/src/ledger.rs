@@ -1,11 +1,6 @@
 //! What the gateway knows. No I/O.
 
-use super::{
-    disk::Found,
-    freshness::Freshness,
-    recover::strays::Strays,
-    rhythm::{LEASE, Rhythm},
-};
+use super::{disk::Found, freshness::Freshness, recover::strays::Strays};
 use lattice_client::ProvenChain;
 use lattice_http::{
     Code, Problem,
@@ -89,7 +84,6 @@ pub(super) struct Ledger {
     /// The chain at the newest relay height that is proven here, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
     pub freshness: Freshness,
-    pub rhythm: Rhythm,
     /// Blocks up to this number may have come further in an earlier run than their stage says.
     pub resumed: u64,
     /// Pieces of disk work that have failed, and are being tried again.
@@ -112,7 +106,6 @@ impl Ledger {
             finalized: found.finalized,
             terms: Err(Code::NotSynced.because("the gateway has not learned its chain's tip yet")),
             freshness: Freshness::new(params),
-            rhythm: Rhythm::default(),
             resumed: found.queue.last().map_or(0, |header| header.number),
             disk_faults: 0,
             unwritten: None,
@@ -294,20 +287,6 @@ impl Ledger {
 
     pub fn proven_chain(&self) -> Option<ProvenChain> {
         Some(ProvenChain { height: self.freshness.height, info: self.terms.clone().ok()? })
-    }
-
-    /// Whether a post needs a look of its own, since somebody else may have moved the chain's tip.
-    /// [`Rhythm`] has the two exceptions.
-    pub fn may_be_overtaken(&self, arrived: Instant) -> bool {
-        let is_new = |block: &Alive| {
-            block.stage < Stage::Saved && arrived.saturating_duration_since(block.since) < LEASE
-        };
-        let is_burst = self.alive.values().next_back().is_some_and(is_new);
-        let newest = self.terms.as_ref().ok().and_then(|terms| self.newest(terms));
-        let since = newest.and_then(|tip| self.rhythm.needs_look_since(tip.id, arrived));
-        let is_expected = since.is_some_and(|moment| self.freshness.is_current_for(moment));
-        // In an outage its answer is 503 whatever the tip is.
-        self.freshness.is_moving() && !is_burst && !is_expected
     }
 
     pub fn knows(&self, id: BlockId) -> bool {

@@ -23,7 +23,6 @@ mod questions;
 mod reads;
 mod recover;
 mod restore;
-mod rhythm;
 mod rounds;
 mod routes;
 mod rules;

@@ -116,10 +116,10 @@ struct Options {
     /// Its CPU time on the reference core. By default, and at most, all that the chain is allowed.
     #[param(value_type = Option<u32>, minimum = 1)]
     cpu_ms: Option<NonZeroU32>,
-    /// Whether to go by all that is final now. By default a regular post may go by a second earlier.
-    // `true` sees a chain update of the last moment, and is not the default because no producer could
-    // then make ten posts a second. `false` saves a quorum's word, and is not the default because the
-    // post may miss another's block. See `journal/bug-325-gateways-in-turns.md`.
+    /// Whether to go by all that is final now, as by default. `false` is for a chain's only producer.
+    // `false` saves a round trip to a quorum, so one poster can make ten posts a second from afar. It is
+    // not the default because the block may be the sibling of a final one. See
+    // `journal/bug-1020-sibling-of-a-final-block.md`.
     current: Option<bool>,
 }
 
@@ -163,7 +163,7 @@ async fn post_block(
                 parts: options.parts.unwrap_or_default(),
             },
             arrived,
-            current: options.current,
+            current: options.current.unwrap_or(true),
             prepared: None,
             is_placed: false,
         };

@@ -116,7 +116,7 @@ impl Gateway {
         (arrived, caller): (Instant, Caller),
     ) -> Result<Made, Problem> {
         self.catch_up().await;
-        if self.ledger.borrow().may_be_overtaken(arrived) {
+        if self.ledger.borrow().freshness.is_moving() {
             tokio::try_join!(self.confirm(arrived), self.relay_time(0))?;
         }
         let (terms, parent) = self.place(options.parent).await?;

@@ -111,7 +111,7 @@ async fn a_stage_that_nobody_confirms_is_given_only_as_a_hint() {
 
 /// Bug 180.
 #[tokio::test]
-async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
+async fn posts_that_waive_the_look_need_fewer_rounds_than_there_are_posts() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
     assert_eq!(gateway.patiently("", "first").await.0, 200);
@@ -125,7 +125,7 @@ async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
     });
     let bundles = ["a", "b", "c", "d", "e", "f", "g", "h"];
     for bundle in bundles {
-        assert_eq!(gateway.patiently("", bundle).await.0, 200);
+        assert_eq!(gateway.patiently("current=false", bundle).await.0, 200);
     }
     let rounds = questions.load(Relaxed) / (validators.set.thresholds().faulty() + 1);
     assert!(rounds < bundles.len(), "each post waited for a round of its own");
@@ -191,10 +191,10 @@ async fn an_old_tip_takes_no_post_on_a_chain_that_others_produce_too() {
     }
 }
 
-/// Bug 325. The gateway's last block is still in its queue, and another has been built on it elsewhere.
+/// Bugs 325 and 1020. The gateway's last block is still in its queue, and another has been built on it elsewhere.
 #[tokio::test]
 async fn an_old_tip_takes_no_post_behind_a_queued_block() {
-    for (pause_ms, query) in [(1100, ""), (0, "current=true")] {
+    for (pause_ms, query) in [(1100, ""), (0, "current=true"), (0, "")] {
         let validators = Validators::start(4).await;
         let gateway = validators.gateway().await;
         assert_eq!(gateway.patiently("", "own").await.0, 200);
@@ -205,21 +205,15 @@ async fn an_old_tip_takes_no_post_behind_a_queued_block() {
     }
 }
 
-/// The chain's interval is 6 s. Nobody answers a look from just before the second post on.
+/// Bug 1020. The chain's interval is 6 s. Nobody answers a look from just before the second post on.
 #[tokio::test]
-async fn a_post_that_comes_when_it_is_expected_waits_for_no_look() {
+async fn a_post_that_comes_when_it_is_expected_needs_a_look_too() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
     assert_eq!(gateway.patiently("", "first").await.0, 200);
     change_unseen(&validators, |_| ());
-    let (asked, mut questions) = tokio::sync::watch::channel(0);
-    validators.script(move |_, path| {
-        asked.send_modify(|count| *count += usize::from(is_look(path) && path.len() == 3));
-        None
-    });
-    questions.wait_for(|&count| count >= 4).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(5900)).await;
     validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    assert_eq!(gateway.post("", "second").await.0, 200);
-    assert_eq!(gateway.post("current=true", "third").await.0, 503);
+    assert_eq!(gateway.post("", "second").await.0, 503);
 }
