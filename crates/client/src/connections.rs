@@ -1,64 +1,37 @@
-//! How a network's validators are called, and whose certificates are believed.
+//! How a network's validators are called.
 //!
 //! No proof rests on TLS. It keeps whoever is on the path from reading, and from speaking for a third
 //! of the validators where there is no proof.
 
-use crate::{Carrier, Error, IDLE_CONNECTIONS, IDLE_TIME, resolver::Resolver};
+use crate::{
+    Carrier, Error, IDLE_CONNECTIONS, IDLE_TIME,
+    authorities::{self, BadAuthorities, CA_FILE},
+    resolver::Resolver,
+};
 use futures::{FutureExt, TryFutureExt, future};
 use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use reqwest::{ClientBuilder, Url};
-use rustls::{
-    ClientConfig, RootCertStore,
-    crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 use std::{
-    path::Path,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-/// Names a PEM file of authorities that are believed beside the system's.
-const CA_FILE: &str = "LATTICE_CA_FILE";
 const WARN_EVERY: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{CA_FILE} names {0}")]
-pub struct BadAuthorities(String);
-
-static AUTHORITIES: LazyLock<Result<Arc<RootCertStore>, BadAuthorities>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    if let Some(file) = std::env::var_os(CA_FILE).filter(|file| !file.is_empty()) {
-        let bad = |why| BadAuthorities(format!("{}: {why}", file.display()));
-        roots = private_authorities(file.as_ref()).map_err(bad)?;
-    }
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    Ok(roots.into())
-});
-
-fn private_authorities(file: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(lattice_files::read_text(file)?.as_bytes()) {
-        roots.add(certificate?)?;
-    }
-    if roots.is_empty() { Err("expected certificates in PEM".into()) } else { Ok(roots) }
-}
 
 /// The settings for calling this network. Authorities are read only if it has an `https://` URL.
 pub fn connections(validator_set: &ValidatorSet) -> Result<ClientBuilder, BadAuthorities> {
-    connections_to(&validator_set.genesis().apis())
+    Ok(believing(roots_for(&validator_set.genesis().apis())()?))
 }
 
-fn connections_to(apis: &[String]) -> Result<ClientBuilder, BadAuthorities> {
-    let mut roots = Arc::new(RootCertStore::empty());
-    for url in apis.iter().flat_map(|api| Url::parse(api)) {
-        Resolver::expect(&url);
-        if url.scheme() == "https" {
-            roots = AUTHORITIES.clone()?;
-        }
-    }
-    Ok(believing(roots))
+/// Gives the authorities that these URLs need at any time.
+fn roots_for(apis: &[String]) -> impl Fn() -> Result<Arc<RootCertStore>, BadAuthorities> + use<> {
+    let urls = Vec::from_iter(apis.iter().flat_map(|api| Url::parse(api)));
+    urls.iter().for_each(Resolver::expect);
+    let has_tls = urls.iter().any(|url| url.scheme() == "https");
+    let none = Arc::new(RootCertStore::empty());
+    move || if has_tls { authorities::newest() } else { Ok(none.clone()) }
 }
 
 fn believing(roots: Arc<RootCertStore>) -> ClientBuilder {
@@ -90,11 +63,18 @@ pub(crate) fn pool(validator_set: &ValidatorSet) -> Carrier {
     pool_for(&validator_set.genesis().apis())
 }
 
+/// Other authorities get another pool, so no request goes over a connection that a removed one vouched for.
 pub(crate) fn pool_for(apis: &[String]) -> Carrier {
-    match connections_to(apis).map(build) {
-        Ok(pool) => Arc::new(move |request| pool.execute(request).map_err(explain).boxed()),
-        Err(bad) => Arc::new(move |_| future::err(Error::Unreachable(bad.to_string())).boxed()),
-    }
+    let (roots, kept) = (roots_for(apis), Mutex::new(None));
+    Arc::new(move |request| match roots() {
+        Ok(roots) => {
+            let mut kept = kept.lock();
+            kept.take_if(|(old, _)| !Arc::ptr_eq(old, &roots));
+            let (_, pool) = kept.get_or_insert_with(|| (roots.clone(), build(believing(roots))));
+            pool.execute(request).map_err(explain).boxed()
+        }
+        Err(bad) => future::err(Error::Unreachable(bad.to_string())).boxed(),
+    })
 }
 
 /// Only people can mend a certificate, so they must hear of it even while the caller keeps trying.

@@ -4,6 +4,7 @@
 //! finality proof or with an [`Undelivered`]. Up to a third of the validators may lie,
 //! so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
+mod authorities;
 mod chain_updates;
 mod chains;
 mod config;
@@ -34,9 +35,10 @@ mod vouchers;
 mod warm;
 mod watch;
 
+pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
 pub use config::Config;
-pub use connections::{BadAuthorities, connections};
+pub use connections::connections;
 pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
 pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};

@@ -15,13 +15,16 @@ struct Site {
     authority: CertifiedIssuer<'static, KeyPair>,
 }
 
+fn authority(name: &str) -> CertifiedIssuer<'static, KeyPair> {
+    let mut terms = CertificateParams::default();
+    terms.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    terms.distinguished_name.push(DnType::CommonName, name);
+    CertifiedIssuer::self_signed(terms, KeyPair::generate().unwrap()).unwrap()
+}
+
 impl Site {
     fn found() -> Self {
-        let mut terms = CertificateParams::default();
-        terms.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        terms.distinguished_name.push(DnType::CommonName, "an authority");
-        let authority = CertifiedIssuer::self_signed(terms, KeyPair::generate().unwrap()).unwrap();
-        let mut site = Self { network: Network::found(), authority };
+        let mut site = Self { network: Network::found(), authority: authority("an authority") };
         site.write("authority.pem", site.authority.pem());
         site.write("genesis.json", site.read("genesis.json").replace("http://", "https://"));
         for config in &mut site.network.configs {
@@ -129,4 +132,27 @@ fn unfit_files_are_named_at_once() {
         site.write(file, text);
         refuses(&mut site.network.command("validator", 0), "", why);
     }
+}
+
+/// Bug 1032.
+#[test]
+fn a_running_gateway_follows_its_file_of_authorities() {
+    let (site, address) = (Site::found(), free_address());
+    let _running = [0, 1, 2, 3].map(|n| site.network.start(n));
+    let other = authority("another").pem();
+    site.write("authority.pem", &other);
+    let _gateway = gateway(&site.network, address, &[]);
+    let logs = |words| eventually(words, || site.read("gateway.log").find(words));
+    logs("its authority is unknown");
+    site.write("authority.pem", other.clone() + &site.authority.pem());
+    crate::wait_ready(address);
+    let reads = |status: u16| {
+        let answer = crate::http().get(format!("http://{address}/v1/chains/toy")).send().ok()?;
+        (answer.status() == status).then_some(())
+    };
+    site.write("authority.pem", "");
+    logs("keeping the old authorities");
+    eventually("it still reads", || reads(200));
+    site.write("authority.pem", other);
+    eventually("it believes them no more", || reads(503));
 }
