@@ -1,6 +1,8 @@
 """Cases in which a chain's terms meet costly blocks. Each block must become final or free its parent (P54, P106)."""
 
 import collections
+import http.client
+import http.server
 import json
 import struct
 
@@ -141,4 +143,43 @@ def slow_for_a_group(net: Net) -> bool:
     return " ms here" in reason and ends(net, gateway, [block]) == {"dropped": 1}
 
 
-CASES = every_order, cut_time, cold_gateway, slow_for_a_group
+def rejected_order(net: Net) -> bool:
+    """Proxies keep the requests of a rejected registration, and deliver them once it would fit (P265; bug 1019)."""
+    kept: set[bytes] = set()
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def forward(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            kept.update([body] * (self.path == "/v1/orders"))
+            connection = http.client.HTTPConnection(net.host, self.connection.getsockname()[1] + 200, timeout=30)
+            connection.request(self.command, self.path, body, dict(self.headers))
+            answer = connection.getresponse()
+            self.send_response_only(answer.status)
+            self.send_header("Content-Type", answer.getheader("Content-Type", ""))
+            self.end_headers()
+            self.wfile.write(answer.read())
+
+        do_GET = do_POST = forward
+
+    class Quiet(http.server.ThreadingHTTPServer):
+        def handle_error(self, request: object, client_address: object) -> None:
+            """A command hangs up once it has enough answers."""
+
+    net.n = 4
+    net.found()
+    for v in net.v:
+        net.thread(Quiet((net.host, v.port - 200), Proxy).serve_forever)
+    genesis = (net.folder / "genesis.json").read_text()
+    (net.folder / "proxied.json").write_text(genesis.replace(f"{net.host}:181", f"{net.host}:179"))
+    most = ("--module-quota", json.loads(genesis)["params"]["total_module_bytes"] * 2 // 3)
+    net.register("old", *most)
+    keys = ("--producer", net.keys["a"], "--key", "registrar.key")
+    refused = net.cli("chain", "register", "unwanted", MODULE, *keys, *most, genesis="proxied.json")
+    assert "the order is rejected" in refused["said"] and kept, refused
+    order(net, "old", "registrar", "limits --module-quota 100000")
+    late = {net.ask(net.v[0], "/v1/orders", body)["status"] for body in list(kept)}
+    print("the late requests:", late)
+    return late == {422}
+
+
+CASES = every_order, cut_time, cold_gateway, slow_for_a_group, rejected_order

@@ -4,7 +4,7 @@
 //! update take effect. With the liars, either makes a third and one.
 
 use crate::{Client, Code, Error, Problem};
-use lattice_protocol::SignedChainUpdate;
+use lattice_protocol::{Signature, SignedChainUpdate};
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -47,10 +47,38 @@ impl Client {
         signed: &SignedChainUpdate,
         basis: Basis,
     ) -> Result<(), Error> {
+        let enough = self.certain().min(FORWARDERS);
+        self.send_chain_update(signed, basis, enough, |_| false).await
+    }
+
+    /// Whether a third and one would take a chain update now. They do not get its signature.
+    ///
+    /// Ask this first. Whoever has seen a signed update can have it obeyed once it fits, and only the
+    /// loss of its name or of its sequence number ends that.
+    pub async fn try_chain_update(
+        &self,
+        signed: &SignedChainUpdate,
+        basis: Basis,
+    ) -> Result<(), Error> {
+        let unsigned = SignedChainUpdate { signature: Signature([0; 64]), ..signed.clone() };
+        // Validators look at the signature only once all else fits.
+        let flaw = unsigned.check(self.validator_set()).err().map(|bad| bad.to_string());
+        let would_take = |no: &Problem| Some(&no.detail) == flaw.as_ref();
+        self.send_chain_update(&unsigned, basis, self.certain(), would_take).await
+    }
+
+    async fn send_chain_update(
+        &self,
+        signed: &SignedChainUpdate,
+        basis: Basis,
+        enough: usize,
+        is_yes: impl Fn(&Problem) -> bool + Copy,
+    ) -> Result<(), Error> {
         let longest_lag = Duration::from_millis(self.validator_set().params().stall_ms());
         let obstacle = &Mutex::new(None);
         let post = |at| async move {
             match self.post(at, "/v1/orders", signed).await {
+                Err(Error::Problem(no)) if is_yes(&no) => Ok(()),
                 Err(busy) if busy.code() == Some(Code::Busy) => {
                     *obstacle.lock() = Some(format!("a validator says: {busy}"));
                     Err(busy)
@@ -65,7 +93,6 @@ impl Client {
                 answer => answer,
             }
         };
-        let enough = self.certain().min(FORWARDERS);
         let answer = match self.agreed(enough, post).await {
             Err(denial) if self.is_doubtful(&denial, enough) => {
                 self.agreed(self.certain(), post).await

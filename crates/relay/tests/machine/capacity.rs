@@ -281,3 +281,15 @@ fn a_fast_chain_leaves_room_for_others_by_default_and_a_usual_one_gets_all_that_
         assert!(needed.workers <= 6 && needed.link_mbit <= 500, "{interval_ms}: {needed:?}");
     }
 }
+
+/// The commands send no signature that would be rejected. This is one that was sent all the same.
+#[test]
+#[should_panic(expected = "it takes effect")] // Open bug 1019.
+fn a_signed_registration_that_was_rejected_ends_with_the_registrars_next_order() {
+    let mut net = stating(1, 5);
+    let late = ChainUpdate::Register(usual(chain(9), net.producer.public()));
+    let late = net.chain_update(&net.registrar, late);
+    rejection(&net, late.clone());
+    net.step(&[allow(&net, |it| it.reservation.cpu_ms = 1, None)]);
+    assert!(net.try_step(&[late]).is_err(), "it takes effect");
+}
