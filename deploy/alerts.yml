@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It is starting, fenced, behind or without a quorum. Run `lattice doctor`."
 
+      - alert: LatticeWorkersFail
+        expr: lattice_workers_fail == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: It can run no rules, so it checks no block. Its /readyz says why."
+
       - alert: LatticeLogStalled
         expr: lattice_lag_seconds > 30
         for: 1m

@@ -291,6 +291,9 @@ pub struct ValidatorStatus {
     pub chunks_restored: u64,
     pub checks_begun: u64,
     pub checks_waiting: usize,
+    /// Why it can run no rules, and so check no block, if it cannot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub workers_fault: Option<String>,
     /// Its verdicts that the network has contradicted (R8).
     pub alarms: u64,
     /// Its own clock, in milliseconds since 1970.

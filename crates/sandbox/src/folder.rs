@@ -4,8 +4,11 @@
 //! But wrong code would give wrong verdicts. So a file is named after the program, the processor and
 //! the module, and begins with a checksum of its name and contents.
 
+mod errands;
+
 use crate::os;
 use borsh::{BorshDeserialize, BorshSerialize};
+use errands::Errands;
 use lattice_executor::Fault;
 use std::{
     collections::HashSet,
@@ -13,7 +16,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::PathBuf,
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -26,6 +29,8 @@ const DISK_SHARE: u64 = 20;
 const LEAST_BYTES: u64 = 128 << 10;
 /// A failure may have been the machine's, so it is believed only for a while.
 const FAILURE_LIFE: Duration = Duration::from_secs(600);
+/// How long the folder may take to read or write a file.
+const PATIENCE: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,16 +39,18 @@ struct Attempt {
     code: Result<Vec<u8>, Fault>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Folder {
     path: PathBuf,
     program: PathBuf,
     /// A hash of the program and the processor. `None` if the program cannot be read.
     maker: OnceLock<Option<[u8; 32]>>,
+    errands: Arc<Errands>,
 }
 
 impl Folder {
     pub fn new(path: PathBuf, program: PathBuf) -> Self {
-        Self { path, program, maker: OnceLock::new() }
+        Self { path, program, maker: OnceLock::new(), errands: Arc::default() }
     }
 
     pub fn code(&self, module: blake3::Hash) -> Option<Vec<u8>> {
@@ -61,7 +68,8 @@ impl Folder {
         let Some(name) = self.name(module) else { return compile() };
         let allowed_ms = time.as_millis() as u64;
         let earlier = || {
-            let age = || self.file(name).metadata().ok()?.modified().ok()?.elapsed().ok();
+            let modified = move |this: &Self| this.file(name).metadata()?.modified();
+            let age = || self.within(PATIENCE, modified).ok()?.elapsed().ok();
             let stands = |attempt: &Attempt| {
                 attempt.allowed_ms >= allowed_ms && age().is_some_and(|age| age < FAILURE_LIFE)
             };
@@ -70,15 +78,28 @@ impl Folder {
         if let Some(attempt) = earlier() {
             return attempt.code;
         }
-        let locked = self.lock(name, time + time / 2);
+        let others_time = time + time / 2;
+        let locked = self.within(others_time + PATIENCE, move |this| this.lock(name, others_time));
         if let Some(attempt) = earlier() {
             return attempt.code;
         }
-        let attempt = Attempt { allowed_ms, code: compile() };
-        if let Err(error) = locked.and_then(|file| self.write(file, name, &attempt, needed())) {
+        let code = compile();
+        let (attempt, needed) = (Attempt { allowed_ms, code: code.clone() }, needed());
+        let write =
+            |file| self.within(PATIENCE, move |this| this.write(file, name, &attempt, needed));
+        if let Err(error) = locked.and_then(write) {
             tracing::debug!(%error, "compiled rules are kept only in memory");
         }
-        attempt.code
+        code
+    }
+
+    fn within<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let this = self.clone();
+        self.errands.run(patience, move || work(&this))
     }
 
     fn name(&self, module: blake3::Hash) -> Option<blake3::Hash> {
@@ -95,7 +116,7 @@ impl Folder {
     }
 
     fn read(&self, name: blake3::Hash) -> Option<Attempt> {
-        let bytes = fs::read(self.file(name)).ok()?;
+        let bytes = self.within(PATIENCE, move |this| fs::read(this.file(name))).ok()?;
         let (checksum, rest) = bytes.split_first_chunk::<32>()?;
         let is_whole = blake3::keyed_hash(name.as_bytes(), rest) == *checksum;
         is_whole.then(|| borsh::from_slice(rest).ok())?

@@ -13,6 +13,7 @@
 
 mod compiled;
 mod folder;
+mod health;
 #[cfg_attr(target_os = "linux", path = "os/linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "os/other.rs")]
 mod os;
@@ -29,6 +30,7 @@ pub use spent::{Spent, slowness};
 
 use bytes::Bytes;
 use compiled::Compiled;
+use health::Health;
 use lattice_executor::{Fault, Limits, Mail, Part, Parts, engine::Compiler};
 use pool::Pool;
 use std::{
@@ -72,14 +74,17 @@ pub struct Rules {
 pub struct Sandbox {
     pool: Arc<Pool>,
     compiled: Arc<Compiled>,
+    health: Arc<Health>,
 }
 
 impl Sandbox {
     /// Its workers are processes of `program`, whose `main` begins with [`enter`].
     pub fn new(program: PathBuf) -> Self {
+        let health = Arc::<Health>::default();
         Self {
-            compiled: Arc::new(Compiled::new(program.clone())),
+            compiled: Arc::new(Compiled::new(program.clone(), health.clone())),
             pool: Arc::new(Pool::new(program)),
+            health,
         }
     }
 

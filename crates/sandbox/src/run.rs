@@ -86,7 +86,7 @@ impl Run {
     fn advance(&mut self) -> Option<Result<Outcome, Fault>> {
         let before = self.cpu_time.max(SHORT_RUN);
         let ending = self.slice().unwrap_or_else(|error| Some(Err(Fault::new(error))));
-        let Sandbox { pool, compiled } = &self.sandbox;
+        let Sandbox { pool, compiled, health } = &self.sandbox;
         if self.form == Form::Module {
             compiled.on_interpreted(&self.rules, self.cpu_time.saturating_sub(before));
         }
@@ -101,6 +101,7 @@ impl Run {
                 None
             }
             Err(fault) => {
+                health.doubt();
                 self.end_worker();
                 Some(Err(fault))
             }

@@ -1,10 +1,12 @@
 //! A worker that has failed, or hangs, serves no more.
 
 use crate::{
-    ALONE, LIMITS, assert_runs_the_toy, interpreted_toy, own_workers, wait_for_end, with_a_sandbox,
+    ALONE, LIMITS, assert_runs_the_toy, children_of,
+    common::{Network, Running, eventually, get},
+    interpreted_toy, kill, own_workers, wait_for_end, with_a_sandbox,
 };
 use lattice_executor::Part;
-use lattice_sandbox::WORKER_NAME;
+use lattice_sandbox::{STARTER_NAME, WORKER_NAME};
 use std::{
     io::Write,
     os::unix::process::CommandExt,
@@ -47,4 +49,49 @@ fn an_interpreting_worker_that_hangs_is_given_up() {
         wait_for_end(worker);
         assert_runs_the_toy(sandbox, (0, &toy), 100);
     });
+}
+
+/// Bug 1030. Its program loses the right to run.
+#[test]
+fn a_validator_that_can_start_no_worker_says_so() {
+    let network = Network::found();
+    let (folder, api) = (network.dir.path(), network.configs[0].api);
+    let run = |words: &[&str]| {
+        Command::new(words[0]).args(&words[1..]).current_dir(folder).output().unwrap()
+    };
+    let program = env!("CARGO_BIN_EXE_lattice");
+    assert!(run(&["cp", program, "copy"]).status.success());
+    let mut own = Command::new(folder.join("copy"));
+    own.args(network.command("validator", 0).get_args()).stderr(Stdio::null());
+    let (own, _others) = (Running(own.spawn().unwrap()), [1, 2, 3].map(|at| network.start(at)));
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let answers = |status: u16| {
+        (http.get(format!("http://{api}/readyz")).send().ok()?.status() == status).then_some(())
+    };
+    eventually("it is ready", || answers(200));
+    let starter = eventually("it has a starter", || children_of(own.0.id(), STARTER_NAME).pop());
+    run(&["chmod", "a-x", "copy"]);
+    kill(starter);
+
+    lattice_node::keyfile::write(&folder.join("toy.key"), &lattice_protocol::Seed([1; 32]), None)
+        .unwrap();
+    std::fs::write(folder.join("bundle"), [0; 4]).unwrap();
+    eventually("it is not ready", || {
+        run(&[
+            program,
+            "submit",
+            "toy",
+            "bundle",
+            "--key=toy.key",
+            "--genesis=genesis.json",
+            "--backers=0",
+        ]);
+        answers(503).filter(|()| get(api, "/v1/status").is_some_and(|it| it.contains("denied")))
+    });
+    assert!(get(api, "/metrics").unwrap().contains("\nlattice_workers_fail 1\n"));
+    let doctor = network.command("doctor", 0).output().unwrap();
+    let words = String::from_utf8(doctor.stdout).unwrap();
+    assert!(!doctor.status.success() && words.contains("it can check no block"), "{words}");
+    run(&["chmod", "a+x", "copy"]);
+    eventually("it is ready again", || answers(200));
 }

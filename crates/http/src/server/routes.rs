@@ -82,6 +82,10 @@ pub trait Reads: Send + Sync + 'static {
     async fn status(&self) -> NodeStatus;
     /// Why it cannot serve now, if it cannot.
     fn readiness(&self) -> Result<(), Problem>;
+    /// Why it cannot do its work although it serves reads, if it cannot.
+    fn fitness(&self) -> Result<(), Problem> {
+        Ok(())
+    }
     fn metrics(&self) -> String;
 }
 
@@ -394,7 +398,7 @@ async fn health() -> &'static str {
 #[utoipa::path(get, path = "/readyz",
     responses((status = 200, description = "It is", body = String)))]
 async fn readiness(State(site): State<Site>) -> Result<&'static str, Problem> {
-    site.reads.readiness()?;
+    site.reads.readiness().and(site.reads.fitness())?;
     Ok("ready\n")
 }
 

@@ -95,7 +95,8 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     findings.push(runtime.block_on(peers::clock(&validator_set, &http)));
     findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &local)));
     findings.extend(tcp::examine());
-    findings.extend(lattice_sandbox::Sandbox::own().map(workers::examine));
+    let fault = runtime.block_on(local.status(&own)).and_then(|it| it.validator?.workers_fault);
+    findings.extend(lattice_sandbox::Sandbox::own().map(|own| workers::examine(own, fault)));
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));

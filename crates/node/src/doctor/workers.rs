@@ -1,12 +1,20 @@
 //! Whether chains' rules can be confined and compiled here.
 
 use super::{Finding, Grade};
-use lattice_executor::{Limits, toy};
 use lattice_sandbox::{Rules, Sandbox};
 
-pub fn examine(sandbox: Sandbox) -> Finding {
-    let limits = Limits { fuel: toy::fuel_for(0, 0), memory_bytes: 1 << 20 };
-    let rules = Rules { hash: [0; 32], module: toy::module(0).into(), limits };
+/// The doctor's own process lacks the service's limits and filters, so the validator's word comes first.
+pub fn examine(sandbox: Sandbox, validators_fault: Option<String>) -> Finding {
+    if let Some(why) = validators_fault {
+        let advice = "let its service run its own program file, and allow it child processes";
+        return Finding::new(
+            "workers",
+            Grade::Fail,
+            format!("it can check no block: {why}"),
+            advice,
+        );
+    }
+    let rules = Rules::toy();
     let compiled = sandbox.compile(&rules);
     let mut run = sandbox.start(rules, [0; 32], Default::default());
     let slow =

@@ -32,6 +32,8 @@ pub(super) struct Entry {
     pub state: State,
     /// Its last attempt failed, or its code did. Code on disk would do no better.
     pub has_failed: bool,
+    /// A run has looked for its code on disk. Later ones do not wait for that.
+    pub was_sought: bool,
     used_at: Instant,
 }
 
@@ -66,6 +68,7 @@ impl Book {
             due: first_due(&rules.module),
             state: State::Interpreted,
             has_failed: false,
+            was_sought: false,
             used_at,
         };
         self.entries.entry(rules.hash).and_modify(|it| it.used_at = used_at).or_insert_with(new)

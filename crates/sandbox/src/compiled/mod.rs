@@ -12,6 +12,7 @@ pub(crate) use book::MOST_TIME;
 use crate::{
     Rules,
     folder::Folder,
+    health::Health,
     process::Process,
     wire::{Answer, Order},
     worker::Worker,
@@ -38,11 +39,12 @@ pub(crate) struct Compiled {
     program: PathBuf,
     book: Mutex<Book>,
     folder: OnceLock<Folder>,
+    health: Arc<Health>,
 }
 
 impl Compiled {
-    pub fn new(program: PathBuf) -> Self {
-        Self { program, book: Mutex::default(), folder: OnceLock::new() }
+    pub fn new(program: PathBuf, health: Arc<Health>) -> Self {
+        Self { program, book: Mutex::default(), folder: OnceLock::new(), health }
     }
 
     pub fn keep_in(&self, path: PathBuf) {
@@ -52,7 +54,13 @@ impl Compiled {
     pub fn code(&self, rules: &Rules) -> Option<Bytes> {
         let module = match self.book.lock().entry(rules) {
             book::Entry { state: State::Native(code), .. } => return Some(code.clone()),
-            entry => (!entry.has_failed).then_some(entry.module)?,
+            book::Entry { has_failed: true, .. } | book::Entry { was_sought: true, .. } => {
+                return None;
+            }
+            entry => {
+                entry.was_sought = true;
+                entry.module
+            }
         };
         Some(self.keep(rules, self.folder.get()?.code(module)?))
     }
@@ -93,6 +101,7 @@ impl Compiled {
 
     /// They could not be compiled, or their native code gave no verdict.
     pub fn on_failure(&self, rules: &Rules, why: &Fault) {
+        self.health.doubt();
         let mut book = self.book.lock();
         let entry = book.entry(rules);
         (entry.state, entry.has_failed) = (State::Interpreted, true);

@@ -92,3 +92,21 @@ fn only_code_that_no_chain_needs_makes_room() {
     assert!(folder.shrink_to(0, &needed).is_err());
     assert!(folder.code(module(0)).is_some() && folder.path.join("notes").exists());
 }
+
+/// Bug 1031. Opening a named pipe hangs until somebody opens its other end.
+#[test]
+fn a_file_that_hangs_is_done_without_until_it_answers() {
+    let site = TempDir::new().unwrap();
+    let folder = open(&site, "one");
+    put(&folder, 0, TIME, 7).unwrap();
+    let pipe = folder.file(folder.name(module(1)).unwrap());
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    assert_eq!(folder.code(module(1)), None);
+    assert_eq!(put(&folder, 1, TIME, 8), Ok(vec![8]));
+    fs::write(&pipe, "").unwrap();
+    let is_back = |_| {
+        thread::sleep(BETWEEN_LOOKS);
+        folder.code(module(0)) == Some(vec![7])
+    };
+    assert!((0..1000).any(is_back));
+}
