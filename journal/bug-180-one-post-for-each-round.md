@@ -1,6 +1,6 @@
 # Bug 180: A gateway takes one post of a producer for each quorum round
 
-**Fixed,** by [following the chain with proofs](gateway-follows-proofs.md).
+**Fixed,** by [following the chain with proofs](gateway-follows-proofs.md). Since [bug 1020](bug-1020-sibling-of-a-final-block.md), such a producer must post with `current=false`.
 
 **How it showed.** A tester of the core registered a chain with an interval of 100 ms on four validators with a round trip of 100 ms. One producer sent each post when the last was answered.
 A post took 130 ms, and after 260 s the oldest block that was not final had been due for 64 s. At 200 ms the chain kept up. Among 600 a round can take 2.4 s, so the usual 6 s are not affected.

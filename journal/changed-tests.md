@@ -624,3 +624,10 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 | `proofs_that_are_lost_with_the_archives_bounds_are_restored` | It kept the segment with the saved marks, and none are saved now. | The proofs' segment goes even if it is the only one. |
 | `the_evidence_against_an_accuser_outlasts…` | It took a failed read by id to show that the ruling was over. An old tip is now read like any other block. | For a tip it asks the horizon. The evidence is checked as before. |
 | `a_chunk_that_outlives_its_proof_does_not_bring_the_bundle_back` | It stopped the clock to keep the chunks, which now keeps the proofs too. | The chunks get new lives by the loss of their bounds. The hours and the checks are the same. |
+
+## With bug 1020
+
+| test | what changed | why |
+|---|---|---|
+| `posts_in_a_row_need_fewer_rounds_than_there_are_posts` | It is `posts_that_waive_the_look_need_fewer_rounds_than_there_are_posts`, and posts with `current=false`. **A plain post is held to less speed.** | It demanded that a plain post skip its look, which is the bug. |
+| `a_post_that_comes_when_it_is_expected_waits_for_no_look` | It is `a_post_that_comes_when_it_is_expected_needs_a_look_too`, and demands 503 where it demanded 200. | The same. |
