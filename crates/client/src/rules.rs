@@ -140,6 +140,11 @@ impl Runner {
         Sandbox::own().is_some_and(|sandbox| sandbox.compile(&sandbox_rules(rules)).is_ok())
     }
 
+    /// Whether the rules have compiled code that has not failed in any run.
+    pub fn is_compiled(&self, rules: &Rules) -> bool {
+        Sandbox::own().is_some_and(|it| it.wait_for_code(&sandbox_rules(rules), Duration::ZERO))
+    }
+
     /// With the time that counts against the block. Without compiled code, that is an underestimate.
     pub fn run_timed(
         &self,

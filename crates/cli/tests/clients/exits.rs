@@ -77,6 +77,16 @@ pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
     net.refuses(&limits(&["--bundle-bytes=4000"]), "block 17 keep a higher limit");
     net.prints(&limits(&["--bundle-bytes=4000", "--from=1"]));
     net.prints(&high);
+
+    // Bug 1280. The chain keeps the window of its shortest interval.
+    net.prints(&limits(&["--interval-ms=1000"]));
+    net.prints(&limits(&["--interval-ms=6000"]));
+    let terms = net.json(&limits(&["--bundle-bytes=3000"]));
+    let mut schedule = terms["schedule"].as_array().unwrap().iter();
+    assert_eq!(
+        schedule.find(|it| it["limits"]["bundle_bytes"] == 3000).unwrap()["from_number"],
+        31
+    );
 }
 
 /// A backer's refusal or silence proves nothing about the block.

@@ -65,10 +65,14 @@ impl SetLimits {
             };
             let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
             let saved = window(now.interval_ms.min(chain.interval_ms));
-            let first = from_number.unwrap_or(chain.finalized.number + saved + 1);
+            let starts = chain.schedule.iter().map(|rules| rules.from_number);
+            // A chain that was once faster keeps its longer window, which only the new start shows.
+            let is_new = |start: &u64| now.schedule.iter().all(|old| old.from_number != *start);
+            let usual =
+                starts.clone().filter(is_new).fold(chain.finalized.number + saved + 1, u64::max);
+            let first = from_number.unwrap_or(usual);
             // The relay chain raises only a limit that was at the old allowance. It also leaves alone
             // a waiting cut to the same limit, unless the order names a block.
-            let starts = chain.schedule.iter().map(|rules| rules.from_number);
             for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
                 let limits = chain.rules_at(number).limits;
                 let asked = self.limits.or(limits);

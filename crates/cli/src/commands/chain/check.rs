@@ -34,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match check(&args, &module, bundle) {
         Ok((Ran { head, fuel }, limit, cpu_ms)) => {
             let time = cpu_ms
-                .map_or("unknown, since the rules cannot be compiled here".into(), |ms| {
+                .map_or("unknown, since the rules do not run as compiled code here".into(), |ms| {
                     format!("{ms} ms")
                 });
             output.print(
@@ -59,7 +59,7 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
     ensure!(fits, "the bundle has {} bytes, and must have 1 to {limit}", bundle.len());
     let parent = args.parent_head.unwrap_or(Head::ZERO);
     let runner = Runner::default();
-    let is_compiled = runner.compile(&rules);
+    runner.compile(&rules);
     ensure!(!uses_mail || args.parts == PartCount::ONE, Flaw::Parts);
     let (ran, took) = if !uses_mail {
         runner.run_timed(&rules, parent, bundle.into(), args.parts)?
@@ -76,5 +76,6 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
         };
         runner.run_opened(&rules, parent, &block.with_all(&runner, Vec::new())?.opened)?
     };
+    let is_compiled = runner.is_compiled(&rules);
     Ok((ran, rules.limits.fuel, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
 }
