@@ -28,7 +28,8 @@ pub fn chain(
     proof: Option<Proof>,
 ) -> anyhow::Result<InheritedChain> {
     let refuelled = |sealed| old::Limits { fuel: former.allowance.limits.fuel, ..sealed };
-    let rules = sealed.schedule().map(|(from, (hash, sealed))| {
+    let reachable = sealed.schedule().filter(|(from, _)| *from < old::NEVER);
+    let rules = reachable.map(|(from, (hash, sealed))| {
         let module = snapshot.modules.get(&hash).context("the snapshot lacks a module")?.clone();
         let limits = limits(former.limits_of(from, hash).unwrap_or(refuelled(sealed)));
         Ok((from, Rules { module, limits }))

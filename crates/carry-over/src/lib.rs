@@ -5,6 +5,7 @@
 //! so it is the only module that a new format touches.
 
 mod convert;
+mod note;
 mod package;
 mod plan;
 mod registrar;

@@ -2,9 +2,10 @@
 
 use crate::{
     Contents, Package, Plan,
+    note::Note,
     package::offenders,
     read_json,
-    release_1::{Network, Order, Snapshot, Standing, Terms, snapshots_in},
+    release_1::{Network, Order, Snapshot, Standing, snapshots_in},
     write_json,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -30,7 +31,11 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// A validator stores a snapshot within so many relay blocks, with some to spare.
 const SNAPSHOT_HEIGHTS: u32 = 120;
+/// A queued block is included within this, once its chain's rate allows it.
+const INCLUSION_TIME: Duration = Duration::from_secs(5);
 const CHAINS_AT_ONCE: usize = 8;
+
+type Notes = BTreeMap<ChainName, Note>;
 
 pub struct Registrar {
     network: Network,
@@ -67,38 +72,58 @@ impl Registrar {
     pub async fn seal(&self) -> Result<usize> {
         self.check_unsigned()?;
         let path = self.folder.join(TERMS);
-        let mut noted = if path.exists() { self.noted()? } else { BTreeMap::new() };
+        let notes = if path.exists() { self.noted()? } else { Notes::new() };
         let names = self.network.names().await.context("the old network must be running")?;
-        for name in &names {
+        for name in names.iter().filter(|name| !notes.contains_key(name)) {
             let terms =
                 self.patiently(PATIENCE, async || Ok(self.network.terms(name).await?)).await?;
-            match noted.get(name) {
-                // An earlier run may have been at work on it.
-                Some(_) if terms.suspended || !terms.has_fuel() => continue,
-                _ => ensure!(
-                    terms.has_fuel(),
-                    "{name} has no fuel. If it was sealed before, give the folder of that run, which \
-                     has its former terms. Otherwise give it some with `lattice chain limits`"
-                ),
-            }
-            noted.insert(name.clone(), terms);
+            ensure!(
+                terms.has_fuel(),
+                "{name} has no fuel. If it was sealed before, give the folder of that run, which \
+                 has its former terms. Otherwise give it some with `lattice chain limits`"
+            );
         }
         if !self.folder.join(PLAN).exists() {
             let plan = Plan::proposed(self.network.validator_set().genesis());
             write_json(&self.folder.join(PLAN), &plan)?;
         }
-        write_json(&path, &noted)?;
-        // A busy chain's tip would outrun the order that names it, so the suspension comes first.
-        self.order_each(&names, |now| match &now.terms {
-            terms if !terms.suspended => Ok(Some(now.set_suspended(true))),
-            _ if now.included != now.finalized => bail!("it has blocks pending"),
-            terms => Ok(terms.has_fuel().then(|| now.set_fuel(0))),
-        })
-        .await
+        self.wait_for_queues().await?;
+        write_json(&path, &notes)?;
+        self.order_each(&names, notes, Note::seal).await.map(|_| names.len())
     }
 
-    /// Calls the carry-over off. One order gives all of a chain's rules the same fuel, so it gives the
-    /// chains whose limits are not what they were.
+    /// A gateway that runs drops the blocks that the seal cuts off. So this returns only once every
+    /// chain has stood still for longer than one with a queue would.
+    async fn wait_for_queues(&self) -> Result<()> {
+        let moves = RefCell::new(BTreeMap::new());
+        let pace =
+            Duration::from_millis(self.network.validator_set().params().block_time_ms.into());
+        let is_busy = |chain: &&Standing| {
+            let (mut moves, now) = (moves.borrow_mut(), (chain.included, Instant::now()));
+            let last = moves.entry(chain.name.clone()).or_insert(now);
+            if last.0 != chain.included || chain.included != chain.finalized {
+                *last = now;
+            }
+            // A chain that is behind may go twice as fast as its interval.
+            let turn = Duration::from_millis(chain.terms.allowance.interval_ms.into()) / 2;
+            last.1.elapsed() < (turn + INCLUSION_TIME + 3 * pace).min(PATIENCE / 2)
+        };
+        let are_still = async || {
+            let all = self.network.standings().await?;
+            let busy = all.iter().filter(|chain| !chain.terms.suspended).filter(is_busy);
+            let names = Vec::from_iter(busy.map(|chain| chain.name.to_string())).join(", ");
+            ensure!(
+                names.is_empty(),
+                "{names} may still make blocks, and a gateway that runs would drop its queue; have \
+                 their teams stop, or suspend them"
+            );
+            Ok(())
+        };
+        self.patiently(PATIENCE, are_still).await
+    }
+
+    /// Calls the carry-over off. Gives the chains whose rules are not what they were, which takes an
+    /// owner's order during the seal.
     pub async fn unseal(&self) -> Result<Vec<ChainName>> {
         self.check_unsigned()?;
         let (terms, unsealed) = (self.folder.join(TERMS), self.folder.join(UNSEALED));
@@ -107,20 +132,10 @@ impl Registrar {
         let noted = if is_repeat { read_json(&unsealed)? } else { self.noted()? };
         self.network.names().await.context("the old network must be running")?;
         let names = Vec::from_iter(noted.keys().filter(|_| !is_repeat).cloned());
-        let restore = |now: &Standing| {
-            let former = &noted[&now.name];
-            let fuel = former.allowance.limits.fuel;
-            Ok(if now.terms.allowance.limits.fuel == 0 && fuel > 0 {
-                Some(now.set_fuel(fuel))
-            } else {
-                (now.terms.suspended && !former.suspended).then(|| now.set_suspended(false))
-            })
-        };
-        self.order_each(&names, restore).await?;
         let mut changed = Vec::new();
-        for (name, former) in noted {
-            let now =
-                self.patiently(PATIENCE, async || Ok(self.network.terms(&name).await?)).await?;
+        for (name, Note { former, .. }) in self.order_each(&names, noted, Note::unseal).await? {
+            let standing = async || Ok(self.network.standing(&name).await?);
+            let now = self.patiently(PATIENCE, standing).await?.terms;
             ensure!(
                 !is_repeat || now.has_fuel() || !former.has_fuel(),
                 "{name} has been sealed since; give the folder of that run"
@@ -132,6 +147,12 @@ impl Registrar {
         }
         lattice_files::sync(&self.folder)?;
         Ok(changed)
+    }
+
+    /// The chains whose suspension is not the seal's, and outlasts it.
+    pub fn suspended(&self) -> Result<Vec<ChainName>> {
+        let notes = self.noted().or_else(|_| read_json(&self.folder.join(UNSEALED)))?;
+        Ok(notes.into_iter().filter(|(_, it)| it.former.suspended).map(|it| it.0).collect())
     }
 
     /// Signs the sealed state, which it reads in a validator's `data` directory. It signs only once.
@@ -147,13 +168,13 @@ impl Registrar {
 
     async fn gather(&self, data: &Path) -> Result<Contents> {
         let old = self.network.validator_set();
-        let (terms, plan) = (self.noted()?, read_json::<Plan>(&self.folder.join(PLAN))?);
+        let (mut notes, plan) = (self.noted()?, read_json::<Plan>(&self.folder.join(PLAN))?);
         plan.check(old.genesis())?;
         // What no wait can mend is said at once.
         snapshots_in(data)?;
         for name in self.network.names().await.context("the old network must be running")? {
             let is_sealed =
-                terms.contains_key(&name) && !self.network.terms(&name).await?.has_fuel();
+                notes.contains_key(&name) && !self.network.terms(&name).await?.has_fuel();
             ensure!(is_sealed, "{name} is not sealed; run `lattice change seal` again");
         }
         let height_time = Duration::from_millis(1000 + u64::from(old.params().block_time_ms));
@@ -163,7 +184,12 @@ impl Registrar {
                 .context("the validator has yet to store the sealed state")
         });
         let (snapshot, bytes) = sealed.await?;
-        let mut proofs = BTreeMap::new();
+        let (mut terms, mut proofs) = (BTreeMap::new(), BTreeMap::new());
+        for now in self.patiently(PATIENCE, async || Ok(self.network.standings().await?)).await? {
+            let mut note = notes.remove(&now.name).context("a chain is new; seal it too")?;
+            note.update(&now)?;
+            terms.insert(now.name, note.former);
+        }
         for chain in snapshot.chains.iter().filter(|chain| chain.finalized.number > 0) {
             let fetch =
                 async || Ok(self.network.proof(&chain.name, chain.finalized.number).await?);
@@ -192,7 +218,7 @@ impl Registrar {
         Ok((snapshot, bytes))
     }
 
-    fn noted(&self) -> Result<BTreeMap<ChainName, Terms>> {
+    fn noted(&self) -> Result<Notes> {
         read_json(&self.folder.join(TERMS)).context("`lattice change seal` comes first")
     }
 
@@ -208,17 +234,28 @@ impl Registrar {
     async fn order_each(
         &self,
         names: &[ChainName],
-        next: impl Fn(&Standing) -> Result<Option<Order>>,
-    ) -> Result<usize> {
+        notes: Notes,
+        next: fn(&mut Note, &Standing) -> Result<Option<Order>>,
+    ) -> Result<Notes> {
+        let notes = RefCell::new(notes);
         let step = &async |name: &ChainName| {
-            let Some(order) = next(&self.network.standing(name).await?)? else { return Ok(()) };
+            let now = self.network.standing(name).await?;
+            let mut note = notes.borrow().get(name).cloned().unwrap_or_else(|| Note::new(&now));
+            let order = next(&mut note, &now)?;
+            if notes.borrow().get(name) != Some(&note) {
+                let mut all = notes.borrow().clone();
+                all.insert(name.clone(), note);
+                write_json(&self.folder.join(TERMS), &all)?;
+                notes.replace(all);
+            }
+            let Some(order) = order else { return Ok(()) };
             self.network.send(&self.key, order).await?;
             bail!("the relay chain has not taken its order")
         };
         let all = stream::iter(names).map(|name| {
             self.patiently(PATIENCE, async move || step(name).await.context(name.clone()))
         });
-        all.buffer_unordered(CHAINS_AT_ONCE).try_collect::<()>().await.map(|()| names.len())
+        all.buffer_unordered(CHAINS_AT_ONCE).try_collect::<()>().await.map(|()| notes.take())
     }
 
     async fn patiently<T>(

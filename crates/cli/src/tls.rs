@@ -6,7 +6,7 @@ use std::{
     path::{PathBuf, absolute},
 };
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Options {
     /// Serve HTTPS with this chain of certificates, in PEM. A renewed one is taken up by itself
     // HTTPS hides tokens and bundles from the path, and lets pages that came by HTTPS read. It is off

@@ -157,16 +157,21 @@ impl Client {
         let Some((hash, apis)) = self.polling().change(None, closed).await? else {
             return Ok(None);
         };
-        let (pool, mut order) = (connections::pool_for(&apis), apis.clone());
+        self.successor_at(hash, &apis).await.map(Some)
+    }
+
+    /// The same for a caller that knows the closing.
+    pub async fn successor_at(&self, hash: Digest, apis: &[String]) -> Result<Self, Error> {
+        let (pool, mut order) = (connections::pool_for(apis), apis.to_vec());
         order.shuffle(&mut rand::rng());
         let fetch = async |api: String| {
-            let genesis = self.next_genesis(&pool, &apis, &api, "").await?;
+            let genesis = self.next_genesis(&pool, apis, &api, "").await?;
             (genesis.hash() == hash).then(|| ValidatorSet::new(genesis).ok())?
         };
         let mut answers = stream::iter(order).map(fetch).buffer_unordered(FORWARDERS);
         while let Some(answer) = answers.next().await {
             if let Some(validator_set) = answer {
-                return Ok(Some(Self::new(validator_set)));
+                return Ok(Self::new(validator_set));
             }
         }
         let why = format!("no validator of the next epoch gives its genesis {hash} in this format");
@@ -225,6 +230,69 @@ impl Client {
             }
             sleep(SURVEY_PAUSE).await;
         }
+    }
+
+    /// A genesis exists before its predecessor closes, and its adoption may lapse. If this one has,
+    /// this gives the epoch that took its place. Otherwise it never ends.
+    pub async fn wait_rival(&self) -> Self {
+        let (own, mut pause, mut old) = (self.validator_set(), SURVEY_PAUSE, None);
+        let has_seen_closing = async |at| {
+            self.get::<serde::de::IgnoredAny>(at, "/v1/change/genesis?linked=true").await.map(drop)
+        };
+        loop {
+            sleep(pause).await;
+            pause = LONG_SILENCE.min(pause + pause / 4);
+            if own.is_linked() || self.agreed(self.certain(), &has_seen_closing).await.is_ok() {
+                break;
+            }
+            let Some(old) = old.get_or_insert_with(|| self.predecessor()) else { break };
+            let Ok(Some(next)) = old.successor().await else { continue };
+            if next.validator_set().hash() == own.hash() {
+                break;
+            }
+            // Its URLs may be anybody's by now, so only its quorum's signature counts.
+            if let Ok(Some(_)) = old.handover(next.validator_set(), None).await {
+                let (lapsed, genesis) = (own.hash(), next.validator_set().hash());
+                tracing::warn!(%lapsed, %genesis, "another genesis has taken the given one's place");
+                return next;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// The epochs before this one of which a validator still answers, each at its newest addresses.
+    /// Those are one validator's word, so they are not for calling.
+    pub async fn running_before(&self) -> Vec<Arc<ValidatorSet>> {
+        let (mut all, mut next) = (Vec::new(), self.predecessor());
+        while let Some(epoch) = next.take() {
+            epoch.learn_locations().await;
+            let Ok(served) = epoch.as_served().await else { break };
+            let moves = epoch.locations().into_iter().map(|it| it.body);
+            all.push(served.at(moves.map(|it| (it.validator, (it.address, it.api)))));
+            let ask = async |at| {
+                let follows = epoch.get::<Genesis>(at, "/v1/change/genesis").await?.follows;
+                Ok(follows.map(|it| it.predecessor_apis))
+            };
+            if let Some(keys) = epoch.validator_set().predecessor()
+                && let Ok(Some(apis)) = epoch.agreed(epoch.certain(), ask).await
+            {
+                let places = apis.into_iter().map(|api| (String::new(), api));
+                next = Some(epoch.before(keys.at((0..).zip(places))));
+            }
+        }
+        all
+    }
+
+    async fn as_served(&self) -> Result<Arc<ValidatorSet>, Error> {
+        let is_current = self.validator_set().genesis().check_current().is_ok();
+        let path = if is_current { "/v1/change/genesis" } else { "/v1/genesis" };
+        let ask = async |at| {
+            let json = self.get_bytes(at, path, MOST_BYTES, self.0.config.request_time).await?;
+            let served = ValidatorSet::from_json(&json).map_err(Error::lie)?;
+            let is_own = served.hash() == self.validator_set().hash();
+            is_own.then_some(served).ok_or_else(|| Error::lie("that is another genesis"))
+        };
+        self.first(ask).await
     }
 
     /// A client of the newest epoch that a quick look finds. It may be this one.

@@ -100,6 +100,8 @@ struct Shared {
     /// Its caller has asked the later epochs itself.
     is_past: bool,
     earlier: Mutex<past::Earlier>,
+    /// The next epoch, whose validators follow the moves of this one's.
+    heir: Option<Client>,
     locations: Arc<Mutex<locations::Locations>>,
     runner: Runner,
     fetched_rules: rules::Fetched,
@@ -131,6 +133,7 @@ impl Client {
             has_moved: Default::default(),
             is_past: false,
             earlier: Mutex::default(),
+            heir: None,
             locations: Arc::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
@@ -141,8 +144,9 @@ impl Client {
     /// Another client over the same connections. Its questions never make this one's wait their turn.
     pub fn apart(&self) -> Self {
         let mut other = Self::over(self.0.validator_set.clone(), || self.0.reads.clone());
-        Arc::get_mut(&mut other.0).expect("it has no clone yet").locations =
-            self.0.locations.clone();
+        let shared = Arc::get_mut(&mut other.0).expect("it has no clone yet");
+        (shared.locations, shared.heir) = (self.0.locations.clone(), self.0.heir.clone());
+        shared.is_past = self.0.is_past;
         other
     }
 

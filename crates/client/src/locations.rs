@@ -20,6 +20,8 @@ const MOST_BYTES: usize = MAX_VALIDATORS << 10;
 #[derive(Default)]
 pub(crate) struct Locations {
     pub known: BTreeMap<ValidatorIndex, Location>,
+    /// The same as they were signed, for passing on.
+    signed: BTreeMap<ValidatorIndex, Signed<Location>>,
     asked: Option<Instant>,
     reach: Option<Arc<Reach>>,
 }
@@ -38,13 +40,25 @@ impl Client {
     /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
     /// Returns whether any has answered.
     pub async fn learn_locations(&self) -> bool {
-        let known = Location::digest_of(self.0.locations.lock().known.values());
-        let path = &format!("/v1/change/locations?known={known}");
+        tokio::join!(self.learn_from(self, ""), self.learn_from_heir()).0
+    }
+
+    pub(crate) async fn learn_from_heir(&self) {
+        if let Some(heir) = &self.0.heir {
+            self.learn_from(heir, "earlier=true&").await;
+        }
+    }
+
+    async fn learn_from(&self, source: &Self, query: &str) -> bool {
+        let known = Location::digest_of(self.0.locations.lock().signed.values().map(|it| &it.body));
+        let path = &format!("/v1/change/locations?{query}known={known}");
         let ask = |at| async move {
-            let answer = carry(&self.0.reads, self.request(Method::GET, at, path)).await.ok()?;
+            let answer =
+                carry(&source.0.reads, source.request(Method::GET, at, path)).await.ok()?;
             parse::<Vec<Signed<Location>>>(&read(answer, MOST_BYTES).await.ok()?).ok()
         };
-        let answers = stream::iter(self.some(usize::MAX)).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        let answers =
+            stream::iter(source.some(usize::MAX)).map(ask).buffer_unordered(ASKED_AT_ONCE);
         let mut answers = answers.filter_map(std::future::ready);
         let Ok(Some(all)) = timeout(ASK_AGAIN, answers.next()).await else { return false };
         if !all.is_empty() {
@@ -63,15 +77,17 @@ impl Client {
         let is_genuine = |it: &Signed<Location>| {
             it.body.flaw().is_none() && it.check(self.validator_set()).is_ok()
         };
-        for Signed { mut body, .. } in new.take_while(is_genuine) {
+        for signed in new.take_while(is_genuine) {
+            let mut body = signed.body.clone();
             let member = self.validator_set().member(body.validator);
             let is_refused = |api: &str| body.has_new_path(api) || !self.may_follow(&body.api);
             if let Some(member) = member.filter(|it| is_refused(&it.api)) {
                 body.api.clone_from(&member.api);
             }
-            let known = &mut self.0.locations.lock().known;
-            if is_new(known, &body) {
-                known.insert(body.validator, body);
+            let mut locations = self.0.locations.lock();
+            if is_new(&locations.known, &body) {
+                locations.signed.insert(body.validator, signed);
+                locations.known.insert(body.validator, body);
             }
         }
     }
@@ -84,6 +100,11 @@ impl Client {
         };
         let reach = self.0.locations.lock().reach.get_or_insert_with(new).clone();
         Url::parse(api).is_ok_and(|url| Resolver::expect_within(&url, &reach))
+    }
+
+    /// The newest location that it has of each validator that has moved.
+    pub fn locations(&self) -> Vec<Signed<Location>> {
+        self.0.locations.lock().signed.values().cloned().collect()
     }
 
     /// The same validators, each at the newest location that a quick look finds.

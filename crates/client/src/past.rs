@@ -4,7 +4,8 @@
 //! the requests would multiply with every epoch. So the client asks each in turn, for its own blocks alone.
 
 use crate::{Client, Code, Error, Problem, wire::BlockStatus, wire::Stage};
-use lattice_protocol::{BlockId, Digest, Genesis, Proposal};
+use lattice_protocol::{BlockId, Digest, Genesis, Proposal, ValidatorSet};
+use std::sync::Arc;
 
 /// What a client knows of the epoch before its own.
 #[derive(Clone, Default)]
@@ -43,6 +44,30 @@ pub fn inherited(later: Problem, status: BlockStatus) -> Result<BlockStatus, Pro
 }
 
 impl Client {
+    /// A client of the epoch before, whether or not that still serves.
+    pub fn predecessor(&self) -> Option<Self> {
+        self.validator_set().predecessor().map(|keys| self.before(keys))
+    }
+
+    pub(crate) fn before(&self, predecessor: Arc<ValidatorSet>) -> Self {
+        let mut client = Self::of_past(predecessor);
+        Arc::get_mut(&mut client.0).expect("it has no clone yet").heir = Some(self.apart());
+        client
+    }
+
+    /// Whether a quorum has copied all that never expires from the epoch before. A third and one
+    /// of those are honest, which is what the others need to copy it from them.
+    pub async fn has_inherited(&self) -> bool {
+        const PATH: &str = "/v1/change/inherited";
+        let ask = async |at| match self.get(at, PATH).await? {
+            true => Ok(()),
+            false => Err(Code::Unavailable.because("it is still copying").into()),
+        };
+        // One answer mostly spares the survey.
+        self.hasty().first(|at| self.get(at, PATH)).await == Ok(true)
+            && self.agreed(self.validator_set().thresholds().quorum(), ask).await.is_ok()
+    }
+
     /// Runs `read` in this epoch, and then in each before it for as long as the block is absent.
     /// `adapt` is given what an earlier one finds, with the later ones' denial.
     pub(crate) async fn in_any_epoch<T, F: Future<Output = Result<T, Error>>>(
@@ -109,7 +134,7 @@ impl Client {
             None => Earlier::Retired,
             Some(_) if self.serving_earlier().is_some() => return Ok(()),
             Some((_, keys)) if self.validator_set().genesis().follows.is_some() => {
-                Earlier::Serving(Self::of_past(keys))
+                Earlier::Serving(self.before(keys))
             }
             // Only the newest genesis is at hand, and that has the URLs of one epoch before it.
             Some((hash, keys)) => {
@@ -120,9 +145,12 @@ impl Client {
                     apis.ok_or_else(|| Error::lie("those are not the last epoch's URLs"))
                 };
                 let places = self.first(ask).await?.into_iter().map(|api| (String::new(), api));
-                Earlier::Serving(Self::of_past(keys.at((0..).zip(places))))
+                Earlier::Serving(self.before(keys.at((0..).zip(places))))
             }
         };
+        if let Earlier::Serving(earlier) = &earlier {
+            earlier.learn_from_heir().await;
+        }
         *self.0.earlier.lock() = earlier;
         Ok(())
     }

@@ -71,7 +71,14 @@ impl Client {
     }
 
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
-    pub async fn wait_arrival(mut self, chain: &ChainName) -> Crossing {
+    pub async fn wait_arrival(self, chain: &ChainName) -> Crossing {
+        tokio::select! {
+            crossing = self.clone().arrival(chain) => crossing,
+            rival = Box::pin(self.wait_rival()) => rival.arrival(chain).await,
+        }
+    }
+
+    async fn arrival(mut self, chain: &ChainName) -> Crossing {
         let mut pause = PAUSE;
         let (has_chain, final_number) = loop {
             match self.any_tip(chain).await {

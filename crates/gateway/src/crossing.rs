@@ -94,6 +94,10 @@ pub(super) fn locate(
     match (follows(&kept, given), follows(given, &kept)) {
         // The given file may have newer URLs.
         (true, true) => Ok((folder, given.clone())),
+        // Its adoption has lapsed.
+        _ if given.seats().and(given.predecessor()).is_some_and(|it| follows(&kept, &it)) => {
+            Ok((folder, kept))
+        }
         (false, false) => Err(DiskError::Foreign(data.into())),
         _ => Ok((folder, kept)),
     }

@@ -137,8 +137,8 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
         Ordering::Less => (Client::new(found), Some(client)),
-        Ordering::Equal => (client, None),
-        Ordering::Greater => (Client::new(found), None),
+        _ if found.hash() == validator_set.hash() => (client, None),
+        _ => (Client::new(found), None),
     };
     let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
     let (folders, key) = ((folder, archive.transpose()?), SigningKey::new(&producer));
@@ -167,7 +167,10 @@ async fn through_epochs(
         let arrival = async {
             let next = match given.take() {
                 Some(given) => given,
-                None => gateway.client.wait_successor().await,
+                None => tokio::select! {
+                    successor = gateway.client.wait_successor() => successor,
+                    rival = gateway.client.wait_rival() => rival,
+                },
             };
             next.wait_arrival(&gateway.chain).await
         };

@@ -1,15 +1,15 @@
 //! R17: a validator whose epoch has served its time ends by itself, and frees its disk.
 //!
-//! All that it owed has expired by then. What never expires has been fetched by the next epoch, and is
-//! also left in one small file, in case it has not.
+//! All that it owed has expired by then. It stays until a quorum of the next epoch has copied what never
+//! expires, and also leaves that in one small file.
 //!
 //! One that is down when the others end never learns of it. Its operator must stop it and delete
 //! its data.
 
 use crate::{api::Heirlooms, data::DataDir, words::may_switch_off};
-use lattice_client::blocking;
+use lattice_client::{Client, blocking};
 use lattice_files as files;
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, PhaseInfo};
 use lattice_validator::Handle;
 use std::{
     path::{Path, PathBuf},
@@ -21,10 +21,45 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A validator that is behind needs a quorum to learn that it may end. So all stay for an hour more.
 const LINGER_SHARE: u64 = 24;
 const LEAST_LINGER_MS: u64 = 60_000;
+/// Holds the hash of a successor that has its copies. That one may retire first, and cannot be asked then.
+pub(crate) const COPIED: &str = "copied-by";
 
 /// It names its epoch, so that a copy in another's directory retires nothing.
 fn mark(data: &Path, genesis: Digest) -> PathBuf {
     data.join(format!("retired.{genesis}.json"))
+}
+
+/// Returns once the next epoch needs nothing of this one for good.
+async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() -> bool) {
+    let (mut own, mut heir, mut overdue) = (None, None, 0_u64);
+    loop {
+        sleep(2 * PAUSE).await;
+        let Some(successor) = validator.state().moved_to() else { continue };
+        let (path, text) = (data.join(COPIED), format!("{successor}\n"));
+        let noted = path.clone();
+        if blocking(move || files::read_text(&noted)).await.is_ok_and(|it| it == text) {
+            return;
+        }
+        if heir.is_none()
+            && let PhaseInfo::Closed { apis, .. } =
+                validator.state().change_info(validator.validator_set()).phase
+        {
+            let own = own.get_or_insert_with(|| Client::new(validator.validator_set().clone()));
+            heir = own.successor_at(successor, &apis).await.ok();
+        }
+        if let Some(heir) = &heir
+            && heir.learn_locations().await
+            && heir.has_inherited().await
+        {
+            // Without the note it only asks again after a restart.
+            _ = blocking(move || files::replace(&path, text.as_bytes(), files::PUBLIC)).await;
+            return;
+        }
+        overdue += u64::from(is_due());
+        if overdue % 300 == 1 {
+            tracing::warn!("this epoch cannot retire until the next has copied its last proofs");
+        }
+    }
 }
 
 /// Returns once the validator may stop for good.
@@ -35,6 +70,7 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
         state.moved_to().is_some()
             && may_switch_off(validator_set, &state.change_info(validator_set))
     };
+    wait_until_copied(validator, data, is_due).await;
     let json = loop {
         if is_due()
             && let Some(json) = Heirlooms::bequest(validator, data).await

@@ -79,7 +79,7 @@ pub fn describe_change(
             let left = about(lapses_in_ms);
             writeln!(
                 text,
-                "  it lapses in {left}, unless all but {absences} of its validators run"
+                "  it lapses in {left}, unless all but {absences} of its validators run and answer at their URLs"
             )?;
         }
         PhaseInfo::Closed { ref staying, receipt_age_ms, .. } => {
@@ -88,9 +88,10 @@ pub fn describe_change(
                 writeln!(text, "  chains whose blocks are still judged here: {}", named(staying))?;
             }
             match receipt_age_ms.map(|ms| about(life_ms.saturating_sub(ms))) {
-                _ if may_switch_off(validator_set, info) => {
-                    writeln!(text, "  its validators may switch off")?
-                }
+                _ if may_switch_off(validator_set, info) => writeln!(
+                    text,
+                    "  it has served its time, and ends once the next has copied its last proofs"
+                )?,
                 Some(left) => writeln!(text, "  its validators must run for {left} more")?,
                 None => writeln!(text, "  its validators must run on; no receipt has come yet")?,
             }

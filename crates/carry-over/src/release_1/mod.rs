@@ -15,4 +15,4 @@ pub use segments::snapshots_in;
 pub(crate) use snapshot::Chain;
 pub use snapshot::Snapshot;
 pub use terms::Terms;
-pub(crate) use terms::{Limits, Order, Standing, Tip};
+pub(crate) use terms::{Allowance, Limits, NEVER, Order, Standing, Tip};

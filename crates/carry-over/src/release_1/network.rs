@@ -48,6 +48,10 @@ impl Network {
         self.agreed(&format!("/v1/chains/{name}"), |whole| whole).await
     }
 
+    pub(crate) async fn standings(&self) -> Result<Vec<Standing>, Error> {
+        self.agreed("/v1/chains", |all| all).await
+    }
+
     /// Hands an order to one validator, drawn at random. That may be a liar, who drops it.
     pub(crate) async fn send(&self, key: &SigningKey, order: Order) -> anyhow::Result<()> {
         let signed = KeySigned::new(self.validator_set(), key, order);

@@ -4,6 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{BlockId, ChainName, Digest, Head, Statement};
 use serde::{Deserialize, Serialize};
 
+/// The number of a block that no chain reaches.
+pub(crate) const NEVER: u64 = u64::MAX;
+
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub(crate) struct Limits {
     pub fuel: u64,
@@ -46,19 +49,77 @@ impl Terms {
         self.allowance.limits.fuel > 0 || self.schedule.iter().any(|rules| rules.limits.fuel > 0)
     }
 
+    fn rules_at(&self, number: u64) -> Option<&Scheduled> {
+        self.schedule.iter().rfind(|rules| rules.from_number <= number)
+    }
+
+    fn reachable(&self) -> impl Iterator<Item = &Scheduled> {
+        self.schedule.iter().filter(|rules| rules.from_number < NEVER)
+    }
+
+    /// Whether every block that is not final must name the rules that it had to.
     pub(crate) fn has_rules_of(&self, former: &Self) -> bool {
-        self.schedule.iter().all(|now| former.schedule.iter().any(|then| then.hash == now.hash))
+        self.reachable().chain(former.reachable()).all(|start| {
+            let [now, then] = [self, former].map(|it| Some(it.rules_at(start.from_number)?.hash));
+            now.is_none() || now == then
+        })
+    }
+
+    /// Takes the allowance and the rules of `now`, but for what has no fuel there.
+    pub(crate) fn take_limits(&mut self, now: &Self) {
+        let mut taken = Self { suspended: self.suspended, ..now.clone() };
+        for rules in taken.schedule.iter_mut().filter(|rules| rules.limits.fuel == 0) {
+            let from_number = rules.from_number;
+            *rules = Scheduled { from_number, ..*self.rules_at(from_number).unwrap_or(rules) };
+        }
+        if now.allowance.limits.fuel == 0 {
+            taken.allowance.limits.fuel = self.allowance.limits.fuel;
+        }
+        *self = taken.without_tip();
+    }
+
+    /// Each of the rules' first block and limits, with the limits that `former` gave that block.
+    fn beside(&self, former: &Self) -> impl Iterator<Item = (u64, Limits, Limits)> {
+        self.reachable().filter_map(|now| {
+            Some((now.from_number, now.limits, former.rules_at(now.from_number)?.limits))
+        })
+    }
+
+    /// An order raises only a limit that equals the allowance's. So rules without fuel get none
+    /// while the allowance has some.
+    pub(crate) fn is_stuck_below(&self, former: &Self) -> bool {
+        self.allowance.limits.fuel > 0
+            && self.beside(former).any(|(_, now, then)| now.fuel == 0 && then.fuel > 0)
+    }
+
+    /// The first block whose `former` limits an order can give back, and the allowance that does it.
+    pub(crate) fn step_towards(&self, former: &Self) -> Option<(u64, Limits)> {
+        fn pick<T: PartialEq>(now: T, allowed: T, wanted: T) -> T {
+            if now == allowed { wanted } else { allowed }
+        }
+        let (allowed, last) = (self.allowance.limits, former.allowance.limits);
+        self.beside(former).find_map(|(from, now, then)| {
+            // Beside the fuel, the seal has cut only what was above the allowance.
+            let memory = then.memory_bytes.max(last.memory_bytes);
+            let bundle = then.bundle_bytes.max(last.bundle_bytes);
+            let limits = Limits {
+                fuel: pick(now.fuel, allowed.fuel, then.fuel),
+                memory_bytes: pick(now.memory_bytes, allowed.memory_bytes, memory),
+                bundle_bytes: pick(now.bundle_bytes, allowed.bundle_bytes, bundle),
+            };
+            (limits != allowed).then_some((from, limits))
+        })
     }
 
     /// The first rules are said to begin after the final tip, which moves while validators are asked.
-    pub(super) fn without_tip(mut self) -> Self {
+    pub(crate) fn without_tip(mut self) -> Self {
         self.schedule.iter_mut().take(1).for_each(|rules| rules.from_number = 0);
         self
     }
 
     /// The limits that these terms gave block `number`, if they gave it this module.
     pub(crate) fn limits_of(&self, number: u64, module: Digest) -> Option<Limits> {
-        let rules = self.schedule.iter().rfind(|rules| rules.from_number <= number)?;
+        let rules = self.rules_at(number)?;
         (rules.hash == rules_hash(module, rules.limits)).then_some(rules.limits)
     }
 }
@@ -79,26 +140,6 @@ pub(crate) struct Standing {
     pub sequence: u64,
     #[serde(flatten)]
     pub terms: Terms,
-}
-
-impl Standing {
-    pub fn set_suspended(&self, suspended: bool) -> Order {
-        Order::SetSuspended {
-            chain: self.name.clone(),
-            sequence: self.registrar_sequence,
-            suspended,
-        }
-    }
-
-    pub fn set_fuel(&self, fuel: u64) -> Order {
-        let now = self.terms.allowance;
-        Order::SetAllowance {
-            chain: self.name.clone(),
-            sequence: self.registrar_sequence,
-            allowance: Allowance { limits: Limits { fuel, ..now.limits }, ..now },
-            from_number: Some(self.included.number + 1),
-        }
-    }
 }
 
 #[derive(BorshSerialize, Serialize)]

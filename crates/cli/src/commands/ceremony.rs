@@ -1,3 +1,4 @@
+mod earlier;
 mod follows;
 
 use crate::secrets;
@@ -114,11 +115,11 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     let mut params = gather.caps.apply(Params::with_block_time(gather.block_time_ms));
     let (mut registrar, mut following) = (gather.registrar, None);
     if let Some(first) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
-        let locating = follows::locate(Client::new(first.clone()));
-        let old = tokio::runtime::Runtime::new()?.block_on(locating)?;
+        let runtime = tokio::runtime::Runtime::new()?;
+        let old = runtime.block_on(follows::locate(Client::new(first.clone())))?;
         params = gather.given.over(old.params(), &params)?;
         registrar = registrar.or(Some(old.genesis().registrar));
-        following = Some(gather.follows.seat(&old, &mut cards)?);
+        following = Some(runtime.block_on(gather.follows.seat(&old, &mut cards))?);
         for card in &cards {
             ensure!(
                 !card.is_outdated(&first, &old),

@@ -1,7 +1,9 @@
 //! `docs/changing-validators.md` and `docs/carry-over.md` have the procedures.
 
 mod endorse;
+mod fit;
 mod join;
+mod request;
 mod status;
 
 use crate::{
@@ -16,10 +18,12 @@ use lattice_carry_over::{
     signed_again,
 };
 use lattice_node::{Config, Identity};
-use lattice_protocol::SigningKey;
+use lattice_protocol::{ChainName, SigningKey};
 use serde_json::json;
 use std::path::PathBuf;
 use tokio::runtime::Runtime;
+
+const STAYS_SUSPENDED: &str = "stays suspended until you resume it";
 
 /// Change the validators, or carry a network of the first release over to this one
 #[derive(clap::Args)]
@@ -103,18 +107,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Step::Withdraw(args) => args.run(),
         Step::Status(args) => status::run(&args),
         Step::Seal(args) => {
-            let (chains, folder) = (args.run(Registrar::seal)?, args.folder.display());
-            let text =
-                format!("{chains} chains are sealed; check {folder}/plan.json, and then sign");
-            args.network.output().print(&json!({"sealed": chains}), text)
+            let (chains, suspended) =
+                args.run(async |it| Ok((it.seal().await?, it.suspended()?)))?;
+            let (folder, notes) = (args.folder.display(), each(&suspended, STAYS_SUSPENDED));
+            let text = format!(
+                "{chains} chains are sealed; check {folder}/plan.json, and then sign{notes}"
+            );
+            args.network.output().print(&json!({"sealed": chains, "suspended": suspended}), text)
         }
         Step::Unseal(args) => {
-            let changed = args.run(Registrar::unseal)?;
-            let notes = changed
-                .iter()
-                .map(|name| format!("\n{name} has other limits than before; tell its owner"));
-            let text = format!("every chain has its fuel again{}", String::from_iter(notes));
-            args.network.output().print(&json!({"changed": changed}), text)
+            let (changed, suspended) =
+                args.run(async |it| Ok((it.unseal().await?, it.suspended()?)))?;
+            let notes = each(&changed, "has other rules than before; tell its owner")
+                + &each(&suspended, STAYS_SUSPENDED);
+            let text = format!("every chain has its fuel again{notes}");
+            args.network.output().print(&json!({"changed": changed, "suspended": suspended}), text)
         }
         Step::Sign { registrar: args, data } => {
             let hash = args.run(async |registrar| registrar.sign(&data).await)?.hash();
@@ -128,6 +135,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Step::Accept(args) => args.run(),
         Step::Gateway(args) => args.run(),
     }
+}
+
+fn each(chains: &[ChainName], words: &str) -> String {
+    chains.iter().map(|name| format!("\n{name} {words}")).collect()
 }
 
 impl AsRegistrar {

@@ -1,10 +1,13 @@
-use crate::secrets;
+use crate::{output::waiting, secrets};
 use anyhow::{Context, ensure};
+use lattice_client::Client;
 use lattice_http::server::TlsFiles;
 use lattice_node::{Config, Identity, read_genesis};
+use lattice_protocol::ValidatorSet;
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// After the ceremony: found a validator's data directory and write its configuration
@@ -26,7 +29,7 @@ pub struct Args {
     rejoin: bool,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Sockets {
     /// Where to listen for other validators [default: the port on its card]
     #[arg(long)]
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          `lattice change accept`. If that was done before, use --rejoin"
     );
     let identity = Identity::new(validator_set, secrets::read(&args.home.join("validator.key"))?)?;
+    complete(&args.home.join("genesis.json"), &identity.validator_set)?;
     let (me, config) = (identity.me, args.sockets.config(&identity, args.data)?);
     if !args.rejoin {
         lattice_node::found(&args.home.join(&config.data))
@@ -66,6 +70,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.save(&path)?;
     println!("validator {me} is ready: lattice validator --config {}", path.display());
     Ok(())
+}
+
+/// A later epoch's genesis for clients lacks the chains' records. The other validators have them.
+fn complete(path: &Path, given: &Arc<ValidatorSet>) -> anyhow::Result<()> {
+    if given.seats().is_none() || given.genesis().awaited().is_some() {
+        return Ok(());
+    }
+    let peers = Client::new(given.clone());
+    let fetching = waiting(|| "fetching the chains' records".into(), async {
+        peers.learn_locations().await;
+        peers.opened_by(Some(&peers), given.genesis(), given.hash()).await
+    });
+    let whole = tokio::runtime::Runtime::new()?.block_on(fetching).context(
+        "this genesis lacks its chains' records, and no validator gives them; try again, or use \
+         another validator's genesis.json",
+    )?;
+    lattice_files::replace(path, whole.to_json().as_bytes(), lattice_files::PUBLIC)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl Sockets {
@@ -78,10 +100,16 @@ impl Sockets {
         Ok(self)
     }
 
-    /// Whether `config` has the addresses that were given.
-    pub fn agree_with(&self, config: &Config) -> bool {
-        self.listen.is_none_or(|it| it == config.listen)
+    /// Whether `config` has the addresses and the certificate that were given.
+    pub fn agree_with(&self, config: &Config) -> std::io::Result<bool> {
+        let paths = |it: &TlsFiles| [&it.certificate, &it.key].map(|it| it.canonicalize().ok());
+        Ok(self.listen.is_none_or(|it| it == config.listen)
             && self.api.is_none_or(|it| it == config.api)
+            && self
+                .tls
+                .clone()
+                .files()?
+                .is_none_or(|it| config.tls.as_ref().map(paths) == Some(paths(&it))))
     }
 
     /// A new validator's configuration, with its files in its home.

@@ -7,6 +7,7 @@ mod common;
 mod history;
 mod late;
 mod payments;
+mod sealing;
 mod site;
 mod stale_copy;
 

@@ -11,27 +11,26 @@ use std::{
     time::Duration,
 };
 
-const FIRST_RELEASE: &str = "d7b9d78";
 pub const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// The folder with the first release's programs. They are built from its commit, unless
-/// `LATTICE_RELEASE_1` names one.
-fn first_release() -> PathBuf {
-    if let Some(folder) = std::env::var_os("LATTICE_RELEASE_1") {
+/// The folder with a release's programs. They are built from its commit, unless the variable names one.
+fn release(commit: &str, variable: &str) -> PathBuf {
+    if let Some(folder) = std::env::var_os(variable) {
         return folder.into();
     }
-    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(FIRST_RELEASE);
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(commit);
     let script = r#"mkdir -p "$2" && git archive "$1" | tar -x -C "$2" && cd "$2" &&
         cargo build --locked -p lattice-cli --target-dir target"#;
     let mut build = Command::new("sh");
-    build.args(["-c", script, "sh", FIRST_RELEASE]).arg(&source).current_dir(ROOT);
-    assert!(build.status().unwrap().success(), "cannot build commit {FIRST_RELEASE}");
+    build.args(["-c", script, "sh", commit]).arg(&source).current_dir(ROOT);
+    assert!(build.status().unwrap().success(), "cannot build commit {commit}");
     source.join("target/debug")
 }
 
 pub struct Site {
     folder: tempfile::TempDir,
     old: LazyLock<PathBuf>,
+    second: LazyLock<PathBuf>,
     http: reqwest::blocking::Client,
 }
 
@@ -49,7 +48,12 @@ impl Site {
         // A post may wait for a minute, and one that was given up and repeated would be a new block.
         let http = reqwest::blocking::Client::builder().timeout(Duration::from_secs(90));
         let http = http.no_proxy().build().unwrap();
-        Self { folder: tempfile::tempdir().unwrap(), old: LazyLock::new(first_release), http }
+        Self {
+            folder: tempfile::tempdir().unwrap(),
+            old: LazyLock::new(|| release("d7b9d78", "LATTICE_RELEASE_1")),
+            second: LazyLock::new(|| release("17f47d9e", "LATTICE_RELEASE_2")),
+            http,
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -76,12 +80,14 @@ impl Site {
         files
     }
 
-    /// The first word is `old`, `rogue` or `new`.
+    /// The first word is `old`, `rogue`, `second`, `new` or `new-rogue`.
     fn command(&self, line: &str) -> Command {
         let mut words = line.split_whitespace();
         let mut command = Command::new(match words.next().unwrap() {
             "old" => self.old.join("lattice"),
             "rogue" => self.old.join("lattice-rogue"),
+            "second" => self.second.join("lattice"),
+            "new-rogue" => env!("CARGO_BIN_EXE_lattice-rogue").into(),
             _ => env!("CARGO_BIN_EXE_lattice").into(),
         });
         command.env("LATTICE_NO_TOKEN", "true");

@@ -157,11 +157,22 @@ pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
     Json(serving.map(|follows| Proposal::hash_of(&follows.predecessor_apis)))
 }
 
+/// Whether this validator has copied the last epoch's evidence, and its proofs of idle chains' tips.
+#[utoipa::path(get, path = "/v1/change/inherited",
+    responses((status = 200, description = "True once all is on its disk", body = bool,
+        content_type = "application/json")))]
+pub async fn inherited(State(api): State<Arc<Api>>) -> Json<bool> {
+    Json(api.predecessor.heirlooms.are_safe())
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct KnownMoves {
     /// Answer at once, and with nothing if the locations have this hash.
     known: Option<Digest>,
+    /// Those of the epoch before, as far as this validator has learned them.
+    #[serde(default)]
+    earlier: bool,
 }
 
 /// The signed location of each validator that has moved.
@@ -169,12 +180,13 @@ pub struct KnownMoves {
     responses((status = 200, description = "By index", body = Vec<Object>)))]
 pub async fn locations(
     State(api): State<Arc<Api>>,
-    Query(KnownMoves { known }): Query<KnownMoves>,
+    Query(KnownMoves { known, earlier }): Query<KnownMoves>,
 ) -> Result<Json<Vec<Signed<Location>>>, Problem> {
-    let state = match known {
-        Some(_) => api.validator.state(),
-        None => api.current_state(Hint::default()).await?,
+    let all = match known {
+        _ if earlier => api.predecessor.client.iter().flat_map(|old| old.locations()).collect(),
+        Some(_) => Vec::from_iter(api.validator.state().locations().values().cloned()),
+        None => api.current_state(Hint::default()).await?.locations().values().cloned().collect(),
     };
-    let ours = Location::digest_of(state.locations().values().map(|it| &it.body));
-    Ok(Json(state.locations().values().filter(|_| Some(ours) != known).cloned().collect()))
+    let is_known = known == Some(Location::digest_of(all.iter().map(|it| &it.body)));
+    Ok(Json(if is_known { Vec::new() } else { all }))
 }

@@ -1,14 +1,17 @@
 //! The [`Courier`]'s rounds, over HTTP.
 
-use super::Api;
+use super::{Api, doors::Doors};
 use crate::courier::{Courier, OldEpoch};
 use lattice_client::Client;
-use lattice_protocol::{Arrival, Change, ChangeInfo, PhaseInfo, Signal, ValidatorSet};
+use lattice_protocol::{
+    Arrival, Change, ChangeInfo, PhaseInfo, READY_HEIGHT, Signal, ValidatorSet,
+};
 use std::sync::{Arc, Weak};
 
 struct OverHttp {
     old: Client,
     own: Arc<ValidatorSet>,
+    doors: Doors,
 }
 
 impl OldEpoch for OverHttp {
@@ -17,7 +20,9 @@ impl OldEpoch for OverHttp {
     }
 
     async fn send(&self, signal: Signal) {
-        let _ = self.old.send_change(&Change::Signal(signal)).await;
+        if signal.beacon.height != READY_HEIGHT || self.doors.are_open().await {
+            let _ = self.old.send_change(&Change::Signal(signal)).await;
+        }
     }
 
     async fn has_receipt(&self) -> bool {
@@ -28,8 +33,9 @@ impl OldEpoch for OverHttp {
     }
 }
 
-pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>) {
-    let (mut courier, old) = (Courier::default(), OverHttp { old, own });
+pub async fn run(api: Weak<Api>, old: Client, peers: Client) {
+    let (own, doors) = (peers.validator_set().clone(), Doors::new(peers));
+    let (mut courier, old) = (Courier::default(), OverHttp { old, own, doors });
     while let Some(api) = api.upgrade() {
         let pause = courier.round(&api.validator, &old, rand::random()).await;
         // `change join` waits for this, whether or not any client comes.

@@ -5,7 +5,7 @@
 //! from its peers if that fails. All of it proves itself.
 
 use super::Api;
-use lattice_client::{Client, blocking};
+use lattice_client::{Client, blocking, past::is_absent};
 use lattice_files as files;
 use lattice_http::{Code, Problem};
 use lattice_protocol::{ChainName, Digest, Proof, ValidatorIndex, ValidatorSet};
@@ -14,9 +14,12 @@ use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 use tokio::time::sleep;
@@ -51,18 +54,26 @@ impl Kept {
 }
 
 #[derive(Default)]
-pub struct Heirlooms(Mutex<Kept>);
+pub struct Heirlooms {
+    kept: Mutex<Kept>,
+    are_safe: AtomicBool,
+}
 
 impl Heirlooms {
+    /// Whether all that the old epoch has to give is on this validator's disk.
+    pub fn are_safe(&self) -> bool {
+        self.are_safe.load(Ordering::Relaxed)
+    }
+
     pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
-        self.0.lock().tips.values().find(|proof| is_it(proof)).cloned()
+        self.kept.lock().tips.values().find(|proof| is_it(proof)).cloned()
     }
 
     /// All the evidence from earlier epochs. Its indices are those of each proof's epoch.
     pub fn offences(&self, validator_set: &ValidatorSet) -> Result<Vec<ProvenOffence>, Problem> {
         if validator_set.seats().is_some() {
             let lacking = || Code::Unavailable.because("the last epoch's evidence is not here yet");
-            return self.0.lock().offences.clone().ok_or_else(lacking);
+            return self.kept.lock().offences.clone().ok_or_else(lacking);
         }
         let carried = validator_set.opening().into_iter().flat_map(|opening| &opening.disabled);
         let carried: Result<_, _> = carried.map(|it| serde_json::from_str(&it.evidence)).collect();
@@ -136,10 +147,16 @@ async fn fetch_offences(source: &Client, own: &Arc<ValidatorSet>) -> Option<Vec<
     kept.offences.filter(|all| names(all) == agreed)
 }
 
-/// Adds what it can to `kept`, and says whether that is whole.
-async fn gather(api: &Api, source: &Client, kept: &mut Kept) -> bool {
+/// Adds what it can to `kept`. Once that has the evidence, gives the chains whose tips it lacks.
+/// Those of which `source` has no proof either join the `denied`.
+async fn gather(
+    api: &Api,
+    source: &Client,
+    kept: &mut Kept,
+    denied: &mut BTreeSet<ChainName>,
+) -> Option<BTreeSet<ChainName>> {
     let (own, state) = (api.validator.validator_set(), api.validator.state());
-    let Some(age_ms) = state.settled_age_ms() else { return false };
+    let age_ms = state.settled_age_ms()?;
     if kept.offences.is_none() {
         kept.offences = fetch_offences(source, own).await;
     }
@@ -147,26 +164,37 @@ async fn gather(api: &Api, source: &Client, kept: &mut Kept) -> bool {
     let idle = idle_tips(&state);
     kept.tips.retain(|name, _| idle.contains_key(name));
     for (name, &number) in idle.iter().filter(|_| age_ms >= theirs / IDLE_SHARE) {
-        if !kept.tips.contains_key(name)
-            && let Ok(proof) = source.hasty().final_block(name, number).await
-        {
-            kept.tips.insert(name.clone(), own.linked(proof));
+        if kept.tips.contains_key(name) {
+            continue;
+        }
+        let asking = if denied.contains(name) { source.hasty() } else { source.polling() };
+        match asking.final_block(name, number).await {
+            Ok(proof) => drop(kept.tips.insert(name.clone(), own.linked(proof))),
+            Err(no) => denied.extend(no.code().is_some_and(is_absent).then(|| name.clone())),
         }
     }
-    kept.offences.is_some() && kept.tips.len() == idle.len()
+    let lacking = idle.into_keys().filter(|name| !kept.tips.contains_key(name));
+    kept.offences.is_some().then(|| lacking.collect())
 }
 
 /// Ends once all is on disk. A damaged file is fetched again.
-pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>, data: Option<PathBuf>) {
-    let (path, peers) = (data.map(|data| data.join(FILE)), Client::new(own.clone()));
+pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBuf>) {
+    let (path, own) = (data.map(|data| data.join(FILE)), peers.validator_set().clone());
     let (mut kept, mut pause) = (Kept::read(path.clone(), own).await, PAUSE);
     let mut written = serde_json::to_vec(&kept).ok();
+    let (mut nowhere, mut not_with_peers) = Default::default();
     while let Some(api) = api.upgrade() {
-        *api.predecessor.heirlooms.0.lock() = kept.clone();
-        // The old epoch goes by its own clock, and may be off before this one counts it as retired.
-        let is_whole = !api.predecessor.has_retired() && gather(&api, &old, &mut kept).await
-            || gather(&api, &peers, &mut kept).await;
-        *api.predecessor.heirlooms.0.lock() = kept.clone();
+        *api.predecessor.heirlooms.kept.lock() = kept.clone();
+        // The old epoch stays until a quorum has it all, so it is asked also when it is overdue.
+        let (mut first, mut second) = ((&old, &mut nowhere), (&peers, &mut not_with_peers));
+        if api.predecessor.has_retired() {
+            std::mem::swap(&mut first, &mut second);
+        }
+        let mut lacking = gather(&api, first.0, &mut kept, first.1).await;
+        if lacking.as_ref().is_none_or(|it| !it.is_empty()) {
+            lacking = gather(&api, second.0, &mut kept, second.1).await;
+        }
+        *api.predecessor.heirlooms.kept.lock() = kept.clone();
         let json = serde_json::to_vec(&kept).ok();
         if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {
             match blocking(move || files::replace(&path, &new, files::PUBLIC)).await {
@@ -174,8 +202,14 @@ pub async fn run(api: Weak<Api>, old: Client, own: Arc<ValidatorSet>, data: Opti
                 Err(error) => tracing::warn!(%error, "cannot write {FILE}"),
             }
         }
-        if is_whole && (path.is_none() || json == written) {
-            return;
+        if let Some(lacking) = lacking.filter(|_| path.is_none() || json == written) {
+            api.predecessor
+                .heirlooms
+                .are_safe
+                .store(lacking.is_subset(&nowhere), Ordering::Relaxed);
+            if lacking.is_empty() {
+                return;
+            }
         }
         // A proof that had expired before a carry-over is nowhere.
         if api.predecessor.has_retired() {

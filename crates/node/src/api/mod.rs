@@ -6,6 +6,7 @@
 mod chain_proof;
 mod change;
 mod courier;
+mod doors;
 mod explorer;
 mod hand_in;
 mod heirlooms;
@@ -105,6 +106,7 @@ struct Api {
         change::handover,
         change::barred,
         change::earlier,
+        change::inherited,
         change::locations,
         change::genesis
     )
@@ -115,8 +117,10 @@ struct Document;
 /// data directory, unless that is only simulated.
 pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Router {
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
+    let peers = validator_set.opening().map(|_| lattice_client::Client::new(validator_set.clone()));
+    let old = peers.as_ref().and_then(|peers| peers.predecessor());
     let api = Arc::new(Api {
-        predecessor: predecessor::Predecessor::new(validator_set, move || own.state()),
+        predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
         validator,
         metrics,
         limits: Default::default(),
@@ -131,11 +135,13 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     });
     tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
-    let validator_set = api.validator.validator_set();
-    if let Some(old) = validator_set.seats().and(validator_set.predecessor()) {
-        let (old, api) = (lattice_client::Client::of_past(old), Arc::downgrade(&api));
-        tokio::spawn(courier::run(api.clone(), old.clone(), validator_set.clone()));
-        tokio::spawn(heirlooms::run(api, old, validator_set.clone(), data));
+    if let Some((old, peers)) = api.validator.validator_set().seats().and(old.zip(peers)) {
+        // Strangers' reads must not make these wait their turn.
+        let (api, old) = (Arc::downgrade(&api), old.apart());
+        tokio::spawn(courier::run(api.clone(), old.clone(), peers.clone()));
+        tokio::spawn(heirlooms::run(api.clone(), old.clone(), peers.clone(), data.clone()));
+        let state = move || Some(api.upgrade()?.validator.state());
+        tokio::spawn(crate::moves::follow_earlier(old, peers, data, state));
     }
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
@@ -163,6 +169,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/change/opening", get(change::opening))
         .route("/v1/change/barred", get(change::barred))
         .route("/v1/change/earlier", get(change::earlier))
+        .route("/v1/change/inherited", get(change::inherited))
         .route("/v1/change/locations", get(change::locations))
         .route("/v1/change/handover", get(change::handover))
         .route("/v1/change/genesis", get(change::genesis))

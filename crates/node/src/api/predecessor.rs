@@ -69,10 +69,11 @@ async fn glance(old: &Client, id: BlockId) -> Result<Proof, Error> {
 impl Predecessor {
     pub fn new(
         validator_set: Arc<ValidatorSet>,
+        client: Option<Client>,
         state: impl Fn() -> Arc<State> + Send + Sync + 'static,
     ) -> Self {
         Self {
-            client: validator_set.predecessor().map(Client::of_past),
+            client,
             validator_set,
             state: Box::new(state),
             heirlooms: Heirlooms::default(),

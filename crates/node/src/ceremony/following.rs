@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
+    sync::Arc,
 };
 
 /// The URLs go onto the old relay chain in one entry.
@@ -45,10 +46,10 @@ fn turn_of(card: &str, in_use: &str) -> Option<u16> {
     (0..TURNS).find(|&turn| shifted(card, turn).as_deref() == Some(in_use))
 }
 
-/// The card's place whose turn comes after that of the one `in_use`. A new place has the first turn.
-fn next_place(card: &str, in_use: Option<&String>) -> Option<String> {
-    let turn = in_use.and_then(|in_use| turn_of(card, in_use));
-    shifted(card, turn.map_or(0, |turn| (turn + 1) % TURNS))
+/// The card's places, from the one whose turn comes after that `in_use`. A new place has the first turn.
+fn next_places(card: &str, in_use: Option<&String>) -> impl Iterator<Item = String> {
+    let next = in_use.and_then(|in_use| turn_of(card, in_use)).map_or(0, |turn| turn + 1);
+    (next..next + TURNS).filter_map(move |turn| shifted(card, turn % TURNS))
 }
 
 impl Card {
@@ -72,9 +73,10 @@ impl Following {
     }
 
     /// `cards` are the next epoch's validators. `replaced` gives the index that a new key takes over,
-    /// with any punishment. The `pardoned` are rid of theirs.
+    /// with any punishment. The `pardoned` are rid of theirs. The `earlier` epochs still hold their ports.
     pub fn new(
         old: &ValidatorSet,
+        earlier: &[Arc<ValidatorSet>],
         cards: &[Card],
         replaced: &BTreeMap<PublicKey, ValidatorIndex>,
         pardoned: &[ValidatorIndex],
@@ -89,17 +91,19 @@ impl Following {
             let heirs = formers.iter().filter(|it| **it == Some(*index)).count();
             ensure!(heirs == 1, "{heirs} cards stand for validator {index}, and one must");
         }
-        let members = &old.genesis().validators;
+        let running = earlier.iter().map(|it| it.genesis()).chain([old.genesis()]);
+        let members = running.flat_map(|genesis| &genesis.validators);
         let mut taken =
-            BTreeSet::from_iter(members.iter().flat_map(|it| [it.address.clone(), it.api.clone()]));
+            BTreeSet::from_iter(members.flat_map(|it| [it.address.clone(), it.api.clone()]));
         let mut places = Vec::new();
         for (card, former) in cards.iter().zip(&formers) {
             let member = former.and_then(|index| old.member(index));
             let mut next = |place: &String, in_use| {
-                next_place(place, in_use).filter(|next| taken.insert(next.clone())).with_context(|| {
+                next_places(place, in_use).find(|next| taken.insert(next.clone())).with_context(|| {
                     format!(
-                        "two epochs run side by side, and the card of {} has no free port in turn \
-                         after {place:?}; its owner can print one with another address or URL",
+                        "epochs run side by side, and the card of {} has no free port in turn after \
+                         {place:?}; wait until the oldest has retired, or have its owner print a \
+                         card with another address or URL",
                         card.identity
                     )
                 })
@@ -137,7 +141,8 @@ impl Following {
 #[cfg(test)]
 #[test]
 fn ports_are_used_in_turn() {
-    let after = |card, in_use: &str| next_place(card, Some(&in_use.into()));
+    let after =
+        |card, in_use: &str| next_places(card, Some(&in_use.into())).find(|it| it != in_use);
     assert_eq!(after("a:7400", "a:7400").unwrap(), "a:7500");
     assert_eq!(after("[::1]:7400", "[::1]:7500").unwrap(), "[::1]:7600");
     assert_eq!(after("a:7400", "a:7600").unwrap(), "a:7400");
@@ -156,7 +161,7 @@ fn behind_a_proxy_three_epochs_in_a_row_have_ports_of_their_own() {
     let founded =
         lattice_protocol::deal(&mut rand::rng(), 4, Default::default(), Vec::new(), place);
     let old = ValidatorSet::new(founded.genesis).unwrap();
-    let second = Following::new(&old, &[], &BTreeMap::new(), &[]).unwrap();
+    let second = Following::new(&old, &[], &[], &BTreeMap::new(), &[]).unwrap();
     let port = |epoch| Following { epoch, ..second.clone() }.default_api().port();
     assert_eq!([1, 2, 3, 4].map(port), [Config::default_api().port(), 7580, 7680, 7480]);
 }

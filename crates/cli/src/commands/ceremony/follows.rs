@@ -1,12 +1,12 @@
 //! The options of a plan for the next epoch of a running network.
 
-use super::{option_of, read_card};
+use super::{earlier, option_of, read_card};
 use crate::network::IF_MOVED;
 use anyhow::{Context, ensure};
 use clap::{ArgMatches, parser::ValueSource};
 use lattice_client::Client;
 use lattice_node::ceremony::{Card, Following, Plan};
-use lattice_protocol::{Params, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{Params, PublicKey, ValidatorIndex, ValidatorSet};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,9 +24,20 @@ pub struct Follows {
     /// This card's key takes a validator's place, and any punishment of it
     #[arg(long, value_name = "INDEX=CARD", requires = "genesis", value_parser = replacement)]
     replace: Vec<(ValidatorIndex, PathBuf)>,
-    /// This validator is no longer disabled
-    #[arg(long, value_name = "INDEX", requires = "genesis")]
-    pardon: Vec<ValidatorIndex>,
+    /// This validator is no longer disabled. Give the key of one that has left and returns
+    #[arg(long, value_name = "INDEX|KEY", requires = "genesis", value_parser = pardoned)]
+    pardon: Vec<Pardoned>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pardoned {
+    Index(ValidatorIndex),
+    Key(PublicKey),
+}
+
+fn pardoned(text: &str) -> Result<Pardoned, &'static str> {
+    let key = |_| text.parse().map(Pardoned::Key);
+    text.parse().map(Pardoned::Index).or_else(key).map_err(|_| "expected an index or a public key")
 }
 
 fn replacement(text: &str) -> Result<(ValidatorIndex, PathBuf), &'static str> {
@@ -37,7 +48,11 @@ fn replacement(text: &str) -> Result<(ValidatorIndex, PathBuf), &'static str> {
 
 impl Follows {
     /// Puts the replacements among `cards`, in place of those that they replace.
-    pub fn seat(&self, old: &ValidatorSet, cards: &mut Vec<Card>) -> anyhow::Result<Following> {
+    pub async fn seat(
+        &self,
+        old: &Arc<ValidatorSet>,
+        cards: &mut Vec<Card>,
+    ) -> anyhow::Result<Following> {
         let mut replaced = BTreeMap::new();
         for (index, path) in &self.replace {
             let unusable = || format!("cannot use the card {}", path.display());
@@ -50,7 +65,16 @@ impl Follows {
             });
             cards.push(card);
         }
-        Following::new(old, cards, &replaced, &self.pardon)
+        let client = Client::new(old.clone());
+        let keys = cards.iter().map(|card| card.identity);
+        let unpardoned = keys.filter(|key| !self.pardon.contains(&Pardoned::Key(*key)));
+        earlier::refuse_offenders(&client, unpardoned).await?;
+        let indices = self.pardon.iter().filter_map(|it| match it {
+            Pardoned::Index(index) => Some(*index),
+            Pardoned::Key(key) => old.index_of(key),
+        });
+        let indices = Vec::from_iter(indices);
+        Following::new(old, &client.running_before().await, cards, &replaced, &indices)
     }
 }
 

@@ -43,6 +43,9 @@ pub enum Phase {
     Closed,
 }
 
+/// What is endorsed, and with how many absences.
+type Wish = (Option<Proposal>, u16);
+
 pub struct Endorser {
     pub me: ValidatorIndex,
     pub key: SigningKey,
@@ -56,6 +59,20 @@ impl Endorser {
         proposal: Option<Proposal>,
         absences: u16,
     ) -> anyhow::Result<Phase> {
+        self.send_until(client, (proposal, absences), |wish| wish == (proposal, absences)).await
+    }
+
+    /// Leaves an endorsement of any other proposal alone.
+    pub async fn withdraw_from(&self, client: &Client, own: Proposal) -> anyhow::Result<Phase> {
+        self.send_until(client, (None, 0), |(proposal, _)| proposal != Some(own)).await
+    }
+
+    async fn send_until(
+        &self,
+        client: &Client,
+        (proposal, absences): Wish,
+        is_done: impl Fn(Wish) -> bool,
+    ) -> anyhow::Result<Phase> {
         let standing = |mut info: ChangeInfo| {
             let phase = match info.phase {
                 PhaseInfo::Open { .. } => Phase::Open,
@@ -67,7 +84,7 @@ impl Endorser {
         loop {
             if let Ok((phase, last)) = client.change(Some(self.me), standing).await {
                 let wish = last.as_ref().map_or((None, 0), |it| (it.proposal, it.absences));
-                if phase == Phase::Closed || wish == (proposal, absences) {
+                if phase == Phase::Closed || is_done(wish) {
                     return Ok(phase);
                 }
                 let number = last.map_or(0, |it| it.number).saturating_add(1);

@@ -1,14 +1,14 @@
 //! An operator's whole part in a change of validators. Each step leaves a file in the new home, so
 //! the command can be cut short anywhere and run again.
 
-use super::endorse::Endorser;
+use super::{endorse::Endorser, request::Request};
 use crate::{
     commands::{ceremony, init::Sockets},
     network::telling_outages,
     output::waiting,
     secrets,
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use lattice_client::Client;
 use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
@@ -16,11 +16,10 @@ use lattice_node::{
     ceremony::{Error, Outcome, Plan, Timeouts, attend, observe},
     keyfile, logs, read_genesis,
 };
-use lattice_protocol::{ChangeInfo, Digest, PhaseInfo, Proposal, Seed, ValidatorSet};
-use lattice_relay::State;
+use lattice_protocol::{Digest, Seed, ValidatorSet};
 use std::{
     fs,
-    os::unix::process::CommandExt,
+    net::TcpListener,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -28,7 +27,6 @@ use std::{
 use tokio::runtime::Runtime;
 
 const PAUSE: Duration = Duration::from_secs(1);
-const AFTER_LAPSE: &str = "--after-lapse";
 
 #[derive(clap::Args)]
 pub struct Join {
@@ -61,14 +59,6 @@ pub struct Join {
     /// The command starts itself again with this. It must not undo a withdrawal.
     #[arg(long, hide = true)]
     after_lapse: bool,
-}
-
-/// The present epoch, and what this operator asks of it.
-struct Request {
-    old: Client,
-    endorser: Option<Endorser>,
-    proposal: Proposal,
-    absences: u16,
 }
 
 impl Join {
@@ -109,8 +99,9 @@ impl Join {
             false => charter_of(self.watch(&plan)?, absences)?,
         };
         let old = old.or(charter.predecessor()).context("the plan's earlier keys are malformed")?;
-        let endorser = old.index_of(&endorsing.public()).filter(|_| !self.after_lapse);
-        let request = Request {
+        let endorser = old.index_of(&endorsing.public());
+        let request = Arc::new(Request {
+            has_endorsed: self.after_lapse,
             endorser: endorser.map(|me| Endorser { me, key: endorsing }),
             proposal: charter.genesis().proposal().context("the ceremony has made no charter")?,
             old: match &former {
@@ -118,11 +109,11 @@ impl Join {
                 None => Client::new(old),
             },
             absences,
-        };
-        let (runtime, path) = (Runtime::new()?, home.join("config.toml"));
+        });
+        let runtime = Runtime::new()?;
         if !is_member {
             ensure!(request.endorser.is_some(), "your key is in neither epoch");
-            let endorsing = telling_outages(&request.old, request.endorse());
+            let endorsing = telling_outages(&request.old, request.propose(&charter));
             runtime.block_on(waiting(|| "endorsing the charter".into(), endorsing))?;
             println!(
                 "you leave; keep your validator running until `lattice change status` lets it go"
@@ -130,13 +121,65 @@ impl Join {
             return Ok(());
         }
         let keys = keyfile::read(&home.join("validator.key"), passphrase.as_deref())?;
+        let chartered = Identity::new(charter, keys)?;
+        let config = self.configure(&home, &chartered, former);
+        // An endorsement that this run has not given may be that of another which still runs.
+        let may_have_endorsed = config.is_ok() || self.after_lapse;
+        let served =
+            config.and_then(|it| self.serve(&runtime, &request, (&home, &key), chartered, it));
+        // That ends the task which endorses.
+        runtime.shutdown_background();
+        if served.is_err() && may_have_endorsed {
+            Runtime::new()?.block_on(request.withdraw());
+        }
+        served
+    }
+
+    /// The new validator's configuration, once its ports are seen to be free.
+    fn configure(
+        &self,
+        home: &Path,
+        chartered: &Identity,
+        former: Option<Config>,
+    ) -> anyhow::Result<Config> {
+        let path = home.join("config.toml");
+        let mut config;
         if path.exists() {
+            config = Config::load_with(&path, |_| None)?;
             ensure!(
-                self.sockets.agree_with(&Config::load_with(&path, |_| None)?),
-                "{} has another `listen` or `api` than you gave; change it there too",
+                self.sockets.agree_with(&config)?,
+                "{} has another `listen`, `api` or `[tls]` than you gave; change it there too",
                 path.display()
             );
         } else {
+            config = self.sockets.clone().or_like(former.as_ref())?.config(chartered, None)?;
+            if let Some(Config { checkers, threads, reads_per_second, compiled, .. }) = former {
+                let compiled = compiled.map(std::path::absolute).transpose()?;
+                config = Config { checkers, threads, reads_per_second, compiled, ..config };
+            }
+        }
+        let listeners = [config.listen, config.api].map(|address| {
+            TcpListener::bind(address).with_context(|| {
+                format!(
+                    "the new validator cannot listen on {address}. If a validator of an earlier \
+                     epoch has that port, leave it running, and plan again with another card"
+                )
+            })
+        });
+        listeners.into_iter().try_for_each(|it| it.map(drop)).map(|()| config)
+    }
+
+    /// Endorses the charter, founds the new validator once that is adopted, and runs it.
+    fn serve(
+        &self,
+        runtime: &Runtime,
+        request: &Arc<Request>,
+        (home, key): (&Path, &Path),
+        Identity { validator_set: charter, keys, .. }: Identity,
+        config: Config,
+    ) -> anyhow::Result<()> {
+        let path = home.join("config.toml");
+        if !path.exists() {
             let adopted = async {
                 tokio::select! {
                     adopted = request.adopted(&charter) => adopted,
@@ -145,12 +188,12 @@ impl Join {
             };
             let adopted = telling_outages(&request.old, adopted);
             let adopted = waiting(|| "waiting for a quorum's endorsements".into(), adopted);
-            let identity = Identity::new(runtime.block_on(adopted)?, Clone::clone(&keys))?;
-            self.found(&home, &key, &identity, former)?;
+            let identity = Identity::new(runtime.block_on(adopted)?, keys.clone())?;
+            self.found(home, key, &identity, config)?;
         }
         let config = Config::load_with(&path, |_| None)?;
         let identity = Identity::new(read_genesis(&config.genesis)?, keys)?;
-        runtime.spawn(request.stand_by(identity.validator_set.clone(), path));
+        runtime.spawn(request.clone().stand_by(identity.validator_set.clone(), path));
         lattice_node::run_as(config, identity, Box::new(()))
     }
 
@@ -206,21 +249,17 @@ impl Join {
     }
 
     fn found(
-        self,
+        &self,
         home: &Path,
         key: &Path,
         identity: &Identity,
-        former: Option<Config>,
+        config: Config,
     ) -> anyhow::Result<()> {
         // A lapsed successor's directory is no other's.
         let name = format!("data-{:.8}", identity.validator_set.hash().to_string());
-        let data = self.data.map(|folder| std::path::absolute(folder.join(&name))).transpose()?;
-        let own = self.sockets.or_like(former.as_ref())?.config(identity, None)?;
-        let mut config = Config { data: data.unwrap_or(name.into()), ..own };
-        if let Some(Config { checkers, threads, reads_per_second, compiled, .. }) = former {
-            let compiled = compiled.map(std::path::absolute).transpose()?;
-            config = Config { checkers, threads, reads_per_second, compiled, ..config };
-        }
+        let data =
+            self.data.as_ref().map(|folder| std::path::absolute(folder.join(&name))).transpose()?;
+        let config = Config { data: data.unwrap_or(name.into()), ..config };
         _ = fs::remove_file(home.join(&config.genesis));
         let path = lattice_node::found_successor(home, key, identity, &config)?;
         let (me, hash, path) = (identity.me, identity.validator_set.hash(), path.display());
@@ -238,101 +277,4 @@ fn charter_of(outcome: Outcome, absences: u16) -> anyhow::Result<Arc<ValidatorSe
         missed.len()
     );
     Ok(ValidatorSet::new(outcome.genesis)?)
-}
-
-impl Request {
-    async fn endorse(&self) -> anyhow::Result<()> {
-        if let Some(endorser) = &self.endorser {
-            endorser.endorse(&self.old, Some(self.proposal), self.absences).await?;
-        }
-        let closed = self.old.polling().change(None, |info| self.outcome(&info)).await;
-        closed.ok().flatten().transpose().map(drop).map_err(too_late)
-    }
-
-    /// The adopted genesis hash, or as an error that of a rival for which the epoch has closed.
-    fn outcome(&self, info: &ChangeInfo) -> Option<Result<Digest, Digest>> {
-        match info.phase.successor()? {
-            (charter, hash) if charter == self.proposal.charter => Some(Ok(hash)),
-            (_, rival) => matches!(info.phase, PhaseInfo::Closed { .. }).then_some(Err(rival)),
-        }
-    }
-
-    /// Endorses the charter, and waits for the genesis that its adoption makes of it.
-    async fn adopted(&self, charter: &ValidatorSet) -> anyhow::Result<Arc<ValidatorSet>> {
-        self.endorse().await?;
-        let new = loop {
-            let hash = self.old.wait_change(|info| self.outcome(&info)).await.map_err(too_late)?;
-            match self.old.opened(charter.genesis(), hash).await {
-                Ok(genesis) => break ValidatorSet::new(genesis)?,
-                Err(error) => eprintln!("cannot fetch the opening yet: {error}"),
-            }
-            tokio::time::sleep(PAUSE).await;
-        };
-        if let Err(why) = State::genesis(&new) {
-            // Or it would be adopted again and again, and pause chain updates each time.
-            if let Some(endorser) = &self.endorser {
-                endorser.endorse(&self.old, None, 0).await?;
-            }
-            bail!("the network does not fit that plan, whose adoption will lapse: {why}");
-        }
-        Ok(new)
-    }
-
-    /// The same genesis for one who comes so late that the old validators are gone.
-    async fn running(&self, charter: &ValidatorSet) -> anyhow::Result<Arc<ValidatorSet>> {
-        loop {
-            let heir = self.old.wait_heir(charter).await;
-            let hash = heir.validator_set().hash();
-            match self.old.opened_by(Some(&heir), charter.genesis(), hash).await {
-                Ok(genesis) => return Ok(ValidatorSet::new(genesis)?),
-                Err(error) => eprintln!("cannot fetch the opening yet: {error}"),
-            }
-        }
-    }
-
-    /// Runs beside the new validator until the old epoch has closed. If the adoption lapses instead,
-    /// the command begins anew, and waits for the next.
-    async fn stand_by(self, new: Arc<ValidatorSet>, config: PathBuf) {
-        let since = new.opening().map_or(0, |opening| opening.height);
-        let has_lapsed = |info: ChangeInfo| match info.phase.successor() {
-            Some((_, hash)) if hash == new.hash() => {
-                matches!(info.phase, PhaseInfo::Closed { .. }).then_some(false)
-            }
-            _ => (info.height >= since).then_some(true),
-        };
-        let lapse = async {
-            let _ = self.endorse().await;
-            self.old.wait_change(has_lapsed).await
-        };
-        // Retired keys may say anything, and must not stop an epoch that has seen their closing.
-        let closing = async {
-            while !new.is_linked() {
-                tokio::time::sleep(PAUSE).await;
-            }
-            false
-        };
-        let rival = async { self.old.wait_heir(&new).await.validator_set().hash() != new.hash() };
-        if !tokio::select!(it = lapse => it, it = rival => it, it = closing => it)
-            || new.is_linked()
-        {
-            let path = config.display();
-            return println!(
-                "the old epoch has closed; from now on `lattice validator --config {path}` will do"
-            );
-        }
-        eprintln!("the adoption has lapsed; another follows if the endorsements stand");
-        logs::flush();
-        let again =
-            fs::remove_file(&config).and_then(|()| std::env::current_exe()).map(|program| {
-                let arguments = std::env::args_os().skip(1).filter(|it| it != AFTER_LAPSE);
-                std::process::Command::new(program).args(arguments).arg(AFTER_LAPSE).exec()
-            });
-        let (Ok(error) | Err(error)) = again;
-        eprintln!("error: cannot begin anew: {error}");
-        std::process::exit(1);
-    }
-}
-
-fn too_late(rival: Digest) -> anyhow::Error {
-    anyhow::anyhow!("that plan is stale: its predecessor has closed for the genesis {rival}")
 }

@@ -20,7 +20,7 @@ pub struct Status {
 /// Equal to another if only their clocks differ. The times that are printed are one validator's word.
 struct Report {
     info: ChangeInfo,
-    may_switch_off: bool,
+    has_served: bool,
 }
 
 impl Report {
@@ -35,7 +35,7 @@ impl Report {
             }
         }
         info.arrivals.iter_mut().for_each(|it| it.settled_age_ms = it.settled_age_ms.and(Some(0)));
-        (info, self.may_switch_off)
+        (info, self.has_served)
     }
 }
 
@@ -53,16 +53,23 @@ pub fn run(Status { network, save }: &Status) -> anyhow::Result<()> {
             let validator_set = client.validator_set();
             let ask = async |at| {
                 let info = client.change_at(at, "").await?;
-                Ok(Report { may_switch_off: may_switch_off(validator_set, &info), info })
+                Ok(Report { has_served: may_switch_off(validator_set, &info), info })
             };
             let asking = client.agreed(client.certain(), ask);
             let report = waiting(|| "asking the validators".into(), asking).await?;
+            let is_closed = matches!(report.info.phase, PhaseInfo::Closed { .. });
+            let heir = if is_closed { client.successor().await } else { Ok(None) };
+            let may_switch_off = match &heir {
+                Ok(Some(heir)) if report.has_served => heir.has_inherited().await,
+                _ => false,
+            };
             let mut json = json!(report.info);
             json["genesis"] = json!(validator_set.hash());
-            json["may_switch_off"] = json!(report.may_switch_off);
-            output.print(&json, describe_change(validator_set, &report.info)?.trim_end())?;
-            let is_closed = matches!(report.info.phase, PhaseInfo::Closed { .. });
-            next = if is_closed { client.successor().await? } else { None };
+            json["may_switch_off"] = json!(may_switch_off);
+            let leave = if may_switch_off { "  its validators may switch off" } else { "" };
+            output
+                .print(&json, (describe_change(validator_set, &report.info)? + leave).trim_end())?;
+            next = heir?;
             if let Some(path) = save.as_ref().filter(|_| next.is_none()) {
                 let json = client.located().await.genesis().without_records().to_json();
                 lattice_files::create(path, json.as_bytes(), lattice_files::PUBLIC)

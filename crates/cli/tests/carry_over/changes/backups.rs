@@ -1,6 +1,6 @@
 //! A gateway's queue through changes of the validators that its folder has not seen.
 
-use super::{join, network, newcomer, team::post};
+use super::{change, network, newcomer, team::post, wait_for};
 use crate::{
     common::{Running, eventually, free_address},
     site::Site,
@@ -69,28 +69,8 @@ impl<'a> Shop<'a> {
 }
 
 /// Five validators take over as this epoch.
-fn change_to(site: &Site, epoch: usize) -> [Running; 5] {
-    let last = if epoch == 2 { ".".into() } else { (epoch - 1).to_string() };
-    let cards = "0.card 1.card 2.card 3.card 4.card";
-    let plan = site
-        .run(&format!("new ceremony plan --folder shared --follows 0/{last}/genesis.json {cards}"));
-    let running = ["0", "1", "2", "3", "4"].map(|name| {
-        let own = match (name, epoch) {
-            ("4", 2) => "--key 4/seed.key".into(),
-            _ => format!("--config {name}/{last}/config.toml"),
-        };
-        site.start(&format!("{name}-in-{epoch}"), &join(&plan, name, epoch, &own))
-    });
-    wait_for(site, &last, |status| status["phase"]["closed"]["receipt_age_ms"].is_u64());
-    running
-}
-
-fn wait_for(site: &Site, home: &str, test: fn(&serde_json::Value) -> bool) {
-    eventually("the old epoch has come so far", || {
-        let lines =
-            site.attempt(&format!("new change status --json --genesis 0/{home}/genesis.json"));
-        serde_json::from_str(lines.ok()?.lines().next()?).ok().filter(test)
-    });
+fn change_to(site: &Site, epoch: usize) -> Vec<Running> {
+    change(site, epoch, &["0", "1", "2", "3", "4"])
 }
 
 const SECOND: &str = "0/2/genesis.json";
@@ -137,7 +117,7 @@ fn a_gateway_that_slept_through_four_changes_finishes_its_queue() {
             wait_for(site, &epochs[0].0, |status| status["may_switch_off"] == true);
             epochs.pop_front();
         }
-        epochs.push_back((epoch.to_string(), change_to(site, epoch).into()));
+        epochs.push_back((epoch.to_string(), change_to(site, epoch)));
     }
     shop.expect_all_final("0/5/genesis.json");
 }

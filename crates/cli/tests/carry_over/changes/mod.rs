@@ -1,6 +1,8 @@
 //! `docs/changing-validators.md`, followed with real processes while a chain makes blocks.
 
 mod backups;
+mod earlier;
+mod failures;
 mod retirement;
 mod team;
 
@@ -86,6 +88,51 @@ fn wait_until_settled(site: &Site, epoch: usize) -> Vec<Value> {
 
 fn join(plan: &str, name: &str, epoch: usize, own: &str) -> String {
     format!("new change join --folder shared --plan {plan} --home {name}/{epoch} {own}")
+}
+
+/// The home, in each operator's folder, of its validator of the epoch before this one.
+fn last_home(epoch: usize) -> String {
+    if epoch == 2 { ".".into() } else { (epoch - 1).to_string() }
+}
+
+fn plan(epoch: usize, names: &[&str], options: &str) -> String {
+    let (last, cards) = (last_home(epoch), names.join(".card "));
+    format!(
+        "new ceremony plan --folder shared --follows 0/{last}/genesis.json {options} {cards}.card"
+    )
+}
+
+fn start_joins(site: &Site, plan: &str, epoch: usize, names: &[&str]) -> Vec<Running> {
+    let start = |name: &&str| {
+        let config = format!("{}/config.toml", last_home(epoch));
+        let ways = [("--config", &*config), ("--key", "seed.key"), ("--key", "validator.key")];
+        let has = |(_, file): &(_, _)| site.path(&format!("{name}/{file}")).exists();
+        let (option, file) = ways.into_iter().find(has).unwrap();
+        let line = join(plan, name, epoch, &format!("{option} {name}/{file}"));
+        site.start(&format!("{name}-in-{epoch}"), &line)
+    };
+    names.iter().map(start).collect()
+}
+
+/// These operators take over as this epoch.
+fn change(site: &Site, epoch: usize, names: &[&str]) -> Vec<Running> {
+    let mut running = start_joins(site, &site.run(&plan(epoch, names, "")), epoch, names);
+    wait_for(site, &last_home(epoch), |status| {
+        assert!(
+            running.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()),
+            "a join has ended"
+        );
+        status["phase"]["closed"]["receipt_age_ms"].is_u64()
+    });
+    running
+}
+
+fn wait_for(site: &Site, home: &str, mut test: impl FnMut(&Value) -> bool) {
+    eventually("the old epoch has come so far", || {
+        let lines =
+            site.attempt(&format!("new change status --json --genesis 0/{home}/genesis.json"));
+        serde_json::from_str(lines.ok()?.lines().next()?).ok().filter(&mut test)
+    });
 }
 
 /// Kills it ever later, until it has lived for some seconds. Then lets it run.

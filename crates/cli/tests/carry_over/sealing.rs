@@ -1,0 +1,123 @@
+//! A seal takes nothing from a chain that its end does not give back.
+
+use crate::{
+    OLD, REGISTRAR, SNAPSHOTS,
+    common::eventually,
+    history::{register, start_network},
+    site::Site,
+    use_free_ports,
+};
+use serde_json::Value;
+
+fn order(site: &Site, words: &str) {
+    site.run(&format!("old chain {words} {OLD} --key old/registrar.key"));
+}
+
+fn chain(site: &Site, name: &str) -> Value {
+    site.json(&format!("{}/v1/chains/{name}", site.apis("old/genesis.json")[0]))
+}
+
+/// With the rules of each of the first hundred blocks.
+fn terms(site: &Site, name: &str) -> (Value, Value, Vec<Value>) {
+    let chain = chain(site, name);
+    let schedule = chain["schedule"].as_array().unwrap();
+    let rules_at = |number| {
+        let later = schedule.iter().rfind(|it| it["from_number"].as_u64() <= Some(number));
+        later.unwrap_or(&schedule[0])["hash"].clone()
+    };
+    (chain["allowance"].clone(), chain["suspended"].clone(), (1..=100).map(rules_at).collect())
+}
+
+/// Bug 1140.
+#[test]
+#[ignore = "long"]
+fn unsealing_gives_every_block_the_rules_that_it_had() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    order(site, "limits busy --fuel 5000000 --from 1");
+    order(site, "limits busy --fuel 9000000");
+    order(site, "limits barred --fuel 9000000 --bundle-bytes 1000");
+    site.run(&format!(
+        "old chain upgrade {OLD} --key team.key idle rules.wat --from 3 --fuel 5000000"
+    ));
+    let all = || ["busy", "barred", "idle"].map(|name| terms(site, name));
+    let before = all();
+    let (gateway, url) = site.gateway("old", OLD);
+    let queued = Vec::from_iter((1..=20).map(|number| site.post(&url, "", &number.to_string())));
+    drop(gateway);
+
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    assert!(site.run_crashing(&format!("new change unseal {REGISTRAR} change")));
+    assert!(all() == before, "the terms have changed");
+    assert!(!site.run(&format!("new change unseal {REGISTRAR} change")).contains("tell its owner"));
+    let (_gateway, url) = site.gateway("old", OLD);
+    expect_final(site, &url, &queued);
+}
+
+fn expect_final(site: &Site, gateway: &str, blocks: &[String]) {
+    for id in blocks {
+        let status = site.json(&format!("{gateway}/v1/blocks/{id}?wait_ms=25000"));
+        assert_eq!(status["stage"], "final", "{status}");
+    }
+}
+
+/// Bug 1141.
+#[test]
+#[ignore = "long"]
+fn orders_by_hand_between_two_steps_are_carried_over() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    use_free_ports(site);
+    let mut unsealing = site.start("unseal", &format!("new change unseal {REGISTRAR} change"));
+    eventually("it has fuel", || (chain(site, "busy")["limits"]["fuel"] != 0).then_some(()));
+    unsealing.0.kill().unwrap();
+    unsealing.0.wait().unwrap();
+    // As if the kill had come in time, should it not have.
+    _ = std::fs::rename(site.path("change/unsealed.json"), site.path("change/terms.json"));
+    let limits =
+        format!("old chain limits busy --fuel 7000000 --from 1 {OLD} --key old/registrar.key");
+    eventually("the last order has ended", || site.attempt(&limits).ok());
+    order(site, "suspend busy");
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    order(site, "suspend barred");
+    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
+
+    let chains = &site.read("change/genesis.json").unwrap()["follows"]["opening"]["chains"];
+    let [barred, busy, idle] = [0, 1, 2].map(|index| &chains[index]);
+    assert_eq!([barred, busy, idle].map(|it| it["suspended"] == true), [true, true, false]);
+    assert_eq!(busy["allowance"]["limits"]["fuel"], 7_000_000);
+    assert_eq!(busy["rules"][0][1]["limits"]["fuel"], 7_000_000);
+    assert_eq!(idle["rules"][0][1]["limits"]["fuel"], 1_000_000_000);
+}
+
+/// Bug 1301.
+#[test]
+#[ignore = "long"]
+fn a_seal_waits_for_the_queue_of_a_gateway_that_still_runs() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let (_gateway, url) = site.gateway("old", OLD);
+    let queued = Vec::from_iter((1..=24).map(|number| site.post(&url, "", &number.to_string())));
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    expect_final(site, &url, &queued);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a block that got 200 is dropped")] // Open bug 1301.
+fn blocks_that_are_posted_as_the_seal_begins_are_kept() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let (_gateway, url) = site.gateway("old", OLD);
+    let queued = Vec::from_iter((1..=24).map(|number| site.post(&url, "", &number.to_string())));
+    // The seal's first order, as if it had looked just before the posts.
+    order(site, "suspend busy");
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    let last = site.json(&format!("{url}/v1/blocks/{}?wait_ms=25000", queued[23]));
+    assert!(last["stage"] != "dropped", "a block that got 200 is dropped");
+}
