@@ -5,7 +5,7 @@
 It showed in two runs of two. Retirement does not wait for the new validators' fetch, and nothing reads `retired.HASH.json`.
 
 **The fix.** An old validator retires only once a quorum of the new ones answers true at `/v1/change/inherited`, and `change status` waits for the same. It notes that answer, since the new epoch may retire first.
-The new validators keep asking the old ones after those are overdue.
+That answer also covers the evidence and idle chains' mailboxes. The new validators keep asking the old ones after those are overdue.
 
 To delay the receipt instead would not do, because any one new validator can deliver it. Nor would reading the old validator's file, because all operators may have left.
 

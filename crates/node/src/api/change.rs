@@ -157,12 +157,13 @@ pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
     Json(serving.map(|follows| Proposal::hash_of(&follows.predecessor_apis)))
 }
 
-/// Whether this validator has copied the last epoch's evidence, and its proofs of idle chains' tips.
+/// Whether this validator has copied the last epoch's evidence, and its idle chains' proofs and mailboxes.
 #[utoipa::path(get, path = "/v1/change/inherited",
     responses((status = 200, description = "True once all is on its disk", body = bool,
         content_type = "application/json")))]
 pub async fn inherited(State(api): State<Arc<Api>>) -> Json<bool> {
-    Json(api.predecessor.heirlooms.are_safe())
+    let has_mailboxes = api.idle_mailboxes.missing(&api.validator.state()) == 0;
+    Json(has_mailboxes && api.predecessor.heirlooms.are_safe())
 }
 
 #[derive(Deserialize, IntoParams)]
