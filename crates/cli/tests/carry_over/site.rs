@@ -80,13 +80,14 @@ impl Site {
         files
     }
 
-    /// The first word is `old`, `rogue`, `second`, `new` or `new-rogue`.
+    /// The first word is `old`, `rogue`, `second`, `installed`, `new` or `new-rogue`.
     fn command(&self, line: &str) -> Command {
         let mut words = line.split_whitespace();
         let mut command = Command::new(match words.next().unwrap() {
             "old" => self.old.join("lattice"),
             "rogue" => self.old.join("lattice-rogue"),
             "second" => self.second.join("lattice"),
+            "installed" => self.path("lattice"),
             "new-rogue" => env!("CARGO_BIN_EXE_lattice-rogue").into(),
             _ => env!("CARGO_BIN_EXE_lattice").into(),
         });

@@ -64,6 +64,7 @@ pub struct Join {
 impl Join {
     pub fn run(mut self) -> anyhow::Result<()> {
         logs::init();
+        let program = std::env::current_exe()?;
         let plan = Plan::load(&self.folder, self.plan)?;
         let follows = plan.follows();
         let follows =
@@ -101,6 +102,7 @@ impl Join {
         let old = old.or(charter.predecessor()).context("the plan's earlier keys are malformed")?;
         let endorser = old.index_of(&endorsing.public());
         let request = Arc::new(Request {
+            program,
             has_endorsed: self.after_lapse,
             endorser: endorser.map(|me| Endorser { me, key: endorsing }),
             proposal: charter.genesis().proposal().context("the ceremony has made no charter")?,

@@ -20,6 +20,8 @@ pub struct Request {
     pub has_endorsed: bool,
     pub proposal: Proposal,
     pub absences: u16,
+    /// Its path at the start. The system forgets that if the program is installed anew.
+    pub program: PathBuf,
 }
 
 impl Request {
@@ -119,13 +121,13 @@ impl Request {
         }
         eprintln!("the adoption has lapsed; another follows if the endorsements stand");
         logs::flush();
-        let again =
-            fs::remove_file(&config).and_then(|()| std::env::current_exe()).map(|program| {
-                let arguments = std::env::args_os().skip(1).filter(|it| it != AFTER_LAPSE);
-                std::process::Command::new(program).args(arguments).arg(AFTER_LAPSE).exec()
-            });
+        let again = fs::remove_file(&config).map(|()| {
+            let arguments = std::env::args_os().skip(1).filter(|it| it != AFTER_LAPSE);
+            std::process::Command::new(&self.program).args(arguments).arg(AFTER_LAPSE).exec()
+        });
         let (Ok(error) | Err(error)) = again;
         eprintln!("error: cannot begin anew: {error}");
+        self.withdraw().await;
         std::process::exit(1);
     }
 }

@@ -36,15 +36,26 @@ fn join_withdraws_from_a_plan_that_no_longer_fits_after_a_lapse() {
     let _first = network(site, 20_000);
     newcomer(site, "4");
     let plan = site.run(&plan(2, &["0", "1", "2", "3", "4"], "--max-fuel 20000000"));
-    let mut joins = start_joins(site, &plan, 2, &ALL);
+    let install = || {
+        let mut command = std::process::Command::new("install");
+        command.arg(env!("CARGO_BIN_EXE_lattice")).arg(site.path("lattice"));
+        assert!(command.status().unwrap().success());
+    };
+    install();
+    let mut joins = start_joins(site, &plan, 2, &ALL[1..]);
+    let line = join(&plan, "0", 2, "--config 0/config.toml").replacen("new", "installed", 1);
+    joins.push(site.start("installed", &line));
     attend_and_fail(site, &plan);
     wait_for_phase(site, "adopted");
+    install();
     wait_for_phase(site, "open");
     site.run("new chain limits --genesis genesis.json --key registrar.key busy --fuel 30000000");
     for join in &mut joins {
         assert!(!eventually("it has given up", || join.0.try_wait().unwrap()).success());
     }
     assert_eq!(endorsers(&wait_for_status(site, "it answers", |_| true)[0]), 0);
+    // Bug 1173.
+    assert!(fs::read_to_string(site.path("installed.log")).unwrap().contains("does not fit"));
 }
 
 /// Bug 1144.
