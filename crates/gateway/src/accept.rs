@@ -34,8 +34,8 @@ pub(super) struct Post {
     pub head: Option<Head>,
     pub work: Work,
     pub arrived: Instant,
-    /// Whether it must go by all that was final when it arrived.
-    pub current: bool,
+    /// Whether it must go by all that was final when it arrived, if its poster has said.
+    pub current: Option<bool>,
     /// What it is, if the look that it waited for has brought no news.
     pub prepared: Option<Draft>,
     /// Whether its parent has been found, and is not below the final tip.
@@ -123,7 +123,7 @@ impl Gateway {
     /// A refusal is a promise, and its poster may just have changed the terms, so that always takes one.
     async fn decide_surely(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
         // In an outage a new block gets 503 whatever the tip is.
-        if post.current && self.ledger.borrow().freshness.is_moving() {
+        if post.current.unwrap_or_else(|| self.ledger.borrow().freshness.is_moving()) {
             let prepared = async { Ok(self.prepare(post).await) };
             post.prepared = tokio::try_join!(self.confirm(post.arrived), prepared)?.1;
         } else if post.parent.is_some_and(|id| !self.ledger.borrow().knows(id)) {
@@ -168,7 +168,8 @@ impl Gateway {
         };
         let (terms, is_sure) = {
             let ledger = self.ledger.borrow();
-            let has_looked = !post.current || ledger.freshness.is_current_for(post.arrived);
+            let has_looked =
+                post.current == Some(false) || ledger.freshness.is_current_for(post.arrived);
             (ledger.terms.clone()?, ledger.freshness.is_sure() && has_looked)
         };
         let parent = self.parent(&terms, post.parent).await?;

@@ -163,7 +163,7 @@ async fn post_block(
                 parts: options.parts.unwrap_or_default(),
             },
             arrived,
-            current: options.current.unwrap_or(true),
+            current: options.current,
             prepared: None,
             is_placed: false,
         };
