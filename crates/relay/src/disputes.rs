@@ -66,12 +66,22 @@ pub struct EndedDispute {
 commit_whole!(EndedDispute);
 
 impl State {
-    /// The blocks whose dispute is open, by serial.
+    /// The pending blocks whose dispute is open, by serial.
     pub fn disputed(&self) -> impl Iterator<Item = &Arc<Pending>> {
         self.pending.accused().filter(|block| block.is_disputed())
     }
 
-    /// Whether this validator is in good standing and has no unfinished dispute of its own.
+    /// The disputes that an accusation opened and that have not ended, oldest first. Their blocks
+    /// are pending or on trial.
+    pub fn open_disputes(&self) -> Vec<(&Pending, &Dispute)> {
+        let blocks = self.disputed().chain(self.trials());
+        let all = blocks.filter_map(|block| Some((&**block, block.dispute.as_ref()?)));
+        let mut open = Vec::from_iter(all.filter(|(_, it)| it.accuser != Dispute::NOBODY));
+        open.sort_by_key(|(block, dispute)| (dispute.opened_ms, block.serial));
+        open
+    }
+
+    /// Whether this validator is in good standing and has no open accusation of a pending block.
     pub fn may_accuse(&self, validator: ValidatorIndex) -> bool {
         let mut accusers =
             self.disputed().filter_map(|block| Some(block.dispute.as_ref()?.accuser));
@@ -92,7 +102,7 @@ impl State {
         queue.iter().map(|block| block.serial).collect()
     }
 
-    /// The disputes that ended last, oldest first. Open ones are on their pending blocks.
+    /// The disputes that ended last, oldest first.
     pub fn recent_disputes(&self) -> impl DoubleEndedIterator<Item = &EndedDispute> {
         self.ended_disputes.iter().map(|ended| &**ended)
     }

@@ -90,7 +90,7 @@ impl Meters {
     pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {
         self.pending.set(state.pending_count() as i64);
         self.waiting_chains.set(state.waiting_chains().into());
-        self.disputes.set(state.disputed().count() as i64);
+        self.disputes.set(state.open_disputes().len() as i64);
         self.disabled.set(state.is_disabled(me).into());
         for ruled in ruled {
             let wait_ms = state.time_ms().saturating_sub(ruled.timeline.included_ms);

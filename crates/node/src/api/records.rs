@@ -148,19 +148,19 @@ pub async fn disputes(
     Query(hint): Query<Hint>,
 ) -> Result<Json<Vec<DisputeInfo>>, Problem> {
     let state = api.current_state(hint).await?;
+    Ok(Json(disputes_of(&state)))
+}
+
+fn disputes_of(state: &lattice_relay::State) -> Vec<DisputeInfo> {
     let ended = state.recent_disputes().map(|ended| {
         let block = (ended.id, &ended.chain, ended.number);
         DisputeInfo::new(block, &ended.dispute, Some(ended.ended_ms))
     });
-    let open = state.disputed().filter_map(|block| {
+    let open = state.open_disputes().into_iter().map(|(block, dispute)| {
         let header = &block.header.body;
-        Some(DisputeInfo::new(
-            (block.id, &header.chain, header.number),
-            block.dispute.as_ref()?,
-            None,
-        ))
+        DisputeInfo::new((block.id, &header.chain, header.number), dispute, None)
     });
-    Ok(Json(ended.chain(open).collect()))
+    ended.chain(open).collect()
 }
 
 /// Why a validator is disabled (R9). `lattice verify --offences` checks it.
@@ -301,4 +301,28 @@ pub async fn relay_block(
 pub async fn genesis(State(api): State<Arc<Api>>) -> Result<Response, Problem> {
     let file = api.genesis.get_or_init(|| api.validator.validator_set().genesis().to_json().into());
     large(&api, file.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_relay::testing::{Net, chain};
+
+    /// Bug 1151. The child is on trial too, but nobody has accused it.
+    #[test]
+    fn a_dispute_stays_listed_when_its_block_lapses() {
+        let mut net = Net::new(12, 2);
+        let [slow, _child, other] = [0, 0, 1].map(|index| net.include(&chain(index)));
+        for (accuser, serial) in [(11, slow), (10, other)] {
+            net.step(&[net.votes(accuser, &[(serial, Verdict::Invalid)])]);
+        }
+        let listed = |net: &Net| {
+            let all = disputes_of(&net.state).into_iter();
+            Vec::from_iter(all.map(|it| (it.accuser, matches!(it.outcome, Outcome::Open))))
+        };
+        net.lapse(slow);
+        assert_eq!(listed(&net), [(11, true), (10, true)]);
+        net.step(&Vec::from_iter((0..9).map(|one| net.votes(one, &[(slow, Verdict::Valid)]))));
+        assert_eq!(listed(&net), [(11, false), (10, true)]);
+    }
 }

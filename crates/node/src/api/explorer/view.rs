@@ -150,9 +150,9 @@ fn chains(state: &State, history: &History) -> Vec<Chain> {
 
 /// The open ones, most votes first, and then the newest that have ended.
 fn disputes(state: &State) -> Vec<Dispute> {
-    let open = state.disputed().filter_map(|block| {
+    let open = state.open_disputes().into_iter().map(|(block, dispute)| {
         let about = (block.id, &block.header.body.chain, block.header.body.number);
-        Some(Dispute::new(about, block.dispute.as_ref()?, "open"))
+        Dispute::new(about, dispute, "open")
     });
     let mut disputes: Vec<_> = open.collect();
     disputes.sort_by_key(|dispute| std::cmp::Reverse(dispute.valid + dispute.invalid));
