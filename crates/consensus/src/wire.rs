@@ -172,6 +172,14 @@ impl About {
     }
 }
 
+/// Reads the certificate in a message of the engine's resolver, if that is an answer with one.
+pub(crate) fn fetched(message: &Bytes) -> Option<About> {
+    const ANSWER: u8 = 1;
+    let mut rest = message.clone();
+    let (_request, tag) = (u64::read(&mut rest).ok()?, u8::read(&mut rest).ok()?);
+    About::read(&Bytes::decode_cfg(rest, &(..).into()).ok().filter(|_| tag == ANSWER)?)
+}
+
 /// Decodes a vote without checking its signature.
 pub fn vote(encoded: &Bytes) -> Option<EngineVote> {
     EngineVote::decode(encoded.clone()).ok()

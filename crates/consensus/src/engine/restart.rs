@@ -164,6 +164,15 @@ impl Handshake {
         Self { grace_ms: PATIENT_GRACE_MS, ..self }
     }
 
+    /// One that only learns how far the relay chain has got, if this certificate is genuine.
+    pub fn survey(mut self, rng: &mut impl CryptoRng, certificate: Bytes) -> Option<Self> {
+        self.genuine(rng, &certificate)?;
+        self.claimed.insert(read(certificate)?);
+        // Anybody's answer counts then.
+        self.fence();
+        Some(self)
+    }
+
     /// Our own word no longer counts.
     pub fn fence(&mut self) {
         self.answered.remove(self.me);
@@ -200,20 +209,27 @@ impl Handshake {
         due
     }
 
-    /// Takes a peer's first answer, and its first after a fence. True if it proves that our record
-    /// is out of date.
+    /// Takes a peer's first answer, and its first after a fence. False for any other.
+    pub fn hear(&mut self, from: ValidatorIndex, shown: &Shown) -> bool {
+        let heard = if shown.fenced { &mut self.fenced } else { &mut self.answered };
+        let is_first = heard.insert(from);
+        if is_first {
+            let newest = shown.newest.iter().chain(shown.unfinalized.iter().take(2));
+            self.claimed.extend(newest.cloned().filter_map(read));
+        }
+        is_first
+    }
+
+    /// Hears an answer. True if it proves that our record is out of date.
     pub fn shows_rollback(
         &mut self,
         rng: &mut impl CryptoRng,
         from: ValidatorIndex,
         shown: Shown,
     ) -> bool {
-        let heard = if shown.fenced { &mut self.fenced } else { &mut self.answered };
-        if !heard.insert(from) {
+        if !self.hear(from, &shown) {
             return false;
         }
-        let newest = shown.newest.into_iter().chain(shown.unfinalized.into_iter().take(2));
-        self.claimed.extend(newest.filter_map(read));
         // Only news is checked, and news is believed only with our own signature on it.
         let news = |bytes: &&Bytes| About::read(bytes).is_some_and(|a| !self.found.covers(a));
         shown.votes.iter().take(3).filter(news).any(|vote| self.is_my_vote(rng, vote))

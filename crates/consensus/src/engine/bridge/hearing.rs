@@ -30,6 +30,8 @@ impl<R: CryptoRng> Bridge<R> {
                 let is_needed = self.router.is_overdue(about);
                 if blocked && !(is_needed && self.forgers_budgets.allow(from, 1, now_ms)) {
                     self.shared.counters.refused.inc();
+                } else if self.is_distant(about) {
+                    self.hear_distant(from, certificate);
                 } else if self.is_news(about) {
                     self.pass_in(Channel::Certificates, from, certificate);
                 }
@@ -54,7 +56,12 @@ impl<R: CryptoRng> Bridge<R> {
                 }
             }
             EngineMessage::Proposal(proposal) => self.hear_proposal(from, proposal),
-            EngineMessage::Resolver(message) => self.pass_in(Channel::Resolver, from, message),
+            EngineMessage::Resolver(message) => {
+                // The engine takes any later notarization as the answer to a fetch.
+                if !wire::fetched(&message).is_some_and(|about| self.is_distant(about)) {
+                    self.pass_in(Channel::Resolver, from, message);
+                }
+            }
         }
     }
 

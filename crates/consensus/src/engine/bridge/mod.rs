@@ -3,6 +3,7 @@
 //! It only decides. Each input comes with the time, and leaves [`Effect`]s, which the
 //! [driver](super::driver) carries out in order.
 
+mod distance;
 mod hearing;
 mod hurrying;
 mod speaking;
@@ -104,6 +105,11 @@ pub struct Bridge<R> {
     handshake: Option<Handshake>,
     /// When the last one ended.
     shaken_ms: u64,
+    /// A handshake that only learns how far the relay chain has got.
+    survey: Option<Handshake>,
+    /// The newest view in which we have voted, or that our disk or a handshake has shown. A single
+    /// peer's certificate does not count, or a liar could lead us through the past in steps.
+    reach: u64,
     budgets: Budgets,
     blocks: BanList,
     /// Known forgers' votes, until they are needed.
@@ -132,6 +138,8 @@ impl<R: CryptoRng> Bridge<R> {
             // A fenced validator asks too, to learn how far the relay chain has got.
             handshake: Some(Handshake::new(thresholds, me, voice.clone(), record.clone())),
             shaken_ms: 0,
+            survey: None,
+            reach: 0,
             router: Router::new(shared.clone()),
             intents: Intents::new(shared.clone()),
             sightings: Sightings::new(size),
@@ -162,6 +170,7 @@ impl<R: CryptoRng> Bridge<R> {
         };
         for certificate in bridge.record.certificates() {
             if let Some(about) = About::read(&certificate) {
+                bridge.reach = bridge.reach.max(about.view);
                 bridge.sightings.note_certificate(
                     &bridge.shared.validator_set,
                     about,
@@ -181,6 +190,7 @@ impl<R: CryptoRng> Bridge<R> {
         match note {
             Note::Vote(vote) => {
                 self.version += u64::from(self.record.add_vote(about(&vote), &vote));
+                self.reach = self.reach.max(about(&vote).view);
                 if about(&vote).kind == Kind::Nullify {
                     self.note_skip(about(&vote).view);
                 }
@@ -239,9 +249,10 @@ impl<R: CryptoRng> Bridge<R> {
         let announce_ms = self.announce(now_ms);
         self.lose_patience();
         self.shake_hands(now_ms);
+        self.carry_on_survey(now_ms);
         self.offer_again(now_ms);
         self.release();
-        let idle_ms = if self.handshake.is_some() {
+        let idle_ms = if self.handshake.is_some() || self.survey.is_some() {
             HANDSHAKE_TICK_MS
         } else {
             self.shared.timing.leader_timeout_ms

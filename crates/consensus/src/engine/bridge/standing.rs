@@ -18,20 +18,26 @@ impl<R: CryptoRng> Bridge<R> {
             if skips_from == 1 && self.record.signs_from.is_some() {
                 self.shared.started_at_genesis.store(true, Relaxed);
             }
-            for (about, certificate) in certificates {
-                self.tell_finalization(about, &certificate);
-                self.offer(about, certificate);
-            }
+            self.take_newest(certificates);
             if let Some(first) = self.record.signs_from.or(is_needed.then_some(0)) {
                 let open = Held::Open(first.max(skips_from), first.max(endorses_from));
                 self.held.push_back((self.version, open));
             }
         } else if let Some(handshake) = &mut self.handshake {
             let due = handshake.due(now_ms, connected);
-            if !due.is_empty() {
-                self.effects.push(Effect::Send(To::Some(due), EngineMessage::Hello));
-            }
+            self.greet(due);
         }
+    }
+
+    pub(super) fn greet(&mut self, peers: Vec<ValidatorIndex>) {
+        if !peers.is_empty() {
+            self.effects.push(Effect::Send(To::Some(peers), EngineMessage::Hello));
+        }
+    }
+
+    pub(super) fn new_handshake(&self) -> Handshake {
+        let thresholds = self.shared.validator_set.thresholds();
+        Handshake::new(thresholds, self.shared.me, self.voice.clone(), self.record.clone())
     }
 
     /// Others may have been fenced since it last asked, or have been slow to answer.
@@ -40,13 +46,14 @@ impl<R: CryptoRng> Bridge<R> {
         let is_mute = self.record.signs_from.is_none() && !voice.signs_in(self.entered.0);
         let is_stalled = now_ms >= self.shaken_ms.max(self.entered.1) + FENCED_STALL_MS;
         if is_mute && is_stalled && self.handshake.is_none() {
-            let (thresholds, me) = (self.shared.validator_set.thresholds(), self.shared.me);
-            let handshake = Handshake::new(thresholds, me, voice.clone(), self.record.clone());
-            self.handshake = Some(handshake.patient());
+            self.handshake = Some(self.new_handshake().patient());
         }
     }
 
     pub(super) fn shown(&mut self, from: ValidatorIndex, mut shown: Shown) {
+        if let Some(survey) = &mut self.survey {
+            survey.hear(from, &shown);
+        }
         let Some(handshake) = &mut self.handshake else { return };
         if self.record.signs_from.is_none() {
             shown = Shown { votes: Vec::new(), certificates: Vec::new(), ..shown };
