@@ -1,9 +1,15 @@
 # Bug 1151: a dispute vanishes when its block lapses
 
-**Open.** The test of the core at d3265877 found it.
+**Fixed in part.** The test of the core at d3265877 found it. The list is fixed, and the second accusation is open.
 
 A liar accused a slow, valid block, which then lapsed. `/v1/disputes` was empty until the trial ended, and meanwhile the same liar opened a dispute on another chain, in two runs of two.
 A lapse moves the block and its dispute from the pending blocks to the trials. The route and `may_accuse` looked only at the pending blocks.
+
+## The list
+
+The explorer and the gauge `lattice_disputes` had the same mistake. All three now read `State::open_disputes`, which includes the trials that have an accuser. No rule reads it.
+The route now orders the open disputes by when they were opened. The alert on open disputes also fires for an accused block whose trial lasts five minutes.
+`a_dispute_stays_listed_when_its_block_lapses` fails without the fix. In the finder's script the dispute is now listed after the lapse.
 
 ## The second accusation
 
