@@ -46,7 +46,8 @@ pub struct Config {
     pub version: u8,
     /// A segment is sealed once it is this long (1 GiB at most).
     pub segment_bytes: u64,
-    /// A segment is also sealed before it takes a deadline this much later than its first.
+    /// A segment is also sealed before it takes a deadline this much later than its first, or
+    /// than its first that comes at all.
     pub segment_ms: u64,
 }
 

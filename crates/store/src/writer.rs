@@ -88,6 +88,8 @@ pub struct OpenSegment<B> {
     /// Its index file so far.
     headers: Vec<u8>,
     first_deadline_ms: Option<u64>,
+    /// That of its first record which is not kept for good.
+    first_expiry_ms: Option<u64>,
     /// What its first record says of the segment before it.
     link: Link,
     /// What the next segment will say of this one.
@@ -114,6 +116,7 @@ impl<B: Blob> OpenSegment<B> {
             marks_written: 0,
             headers: Vec::new(),
             first_deadline_ms: None,
+            first_expiry_ms: None,
             link,
             next_link: Link::EMPTY,
             is_in_doubt: false,
@@ -131,13 +134,18 @@ impl<B: Blob> OpenSegment<B> {
         self.len += header.record_bytes();
         if header.kind.has_value() {
             self.first_deadline_ms.get_or_insert(header.deadline_ms);
+            if header.deadline_ms < u64::MAX {
+                self.first_expiry_ms.get_or_insert(header.deadline_ms);
+            }
         }
         encoded
     }
 
     fn has_room(&self, config: &Config, records: &[QueuedRecord]) -> bool {
-        let first_ms = self.first_deadline_ms.unwrap_or(u64::MAX);
         let fits = |QueuedRecord { header, .. }: &QueuedRecord| {
+            let expires = header.deadline_ms < u64::MAX;
+            let first_ms = if expires { self.first_expiry_ms } else { self.first_deadline_ms };
+            let first_ms = first_ms.unwrap_or(u64::MAX);
             !header.kind.has_value()
                 || header.deadline_ms <= first_ms.saturating_add(config.segment_ms)
         };

@@ -72,8 +72,8 @@ fn steady_records_are_freed_steadily() {
     expect_steady_records_to_be_freed_steadily(2 * LIFE_MS);
 }
 
+/// Bug 862.
 #[test]
-#[should_panic(expected = "are not freed")] // Open bug 862.
 fn so_they_are_behind_one_that_is_kept_for_good() {
     expect_steady_records_to_be_freed_steadily(u64::MAX);
 }
