@@ -153,6 +153,7 @@ impl SimDisk {
     pub fn fail_reads(&self, count: u64) {
         let mut state = self.state.lock();
         (state.failing_reads, state.is_device_out) = (count, false);
+        state.unreadable.clear();
         state.files.values().for_each(|file| file.lock().cached_from = 0);
     }
 
@@ -165,6 +166,15 @@ impl SimDisk {
             let mut file = file.lock();
             file.cached_from = file.contents().len();
         }
+    }
+
+    /// Makes all reads fail of the files that hold `bytes`, in the partitions whose names start with
+    /// `prefix`. [`Self::fail_reads`] ends that.
+    pub fn fail_reads_of_files_with(&self, prefix: &str, bytes: &[u8]) {
+        let mut state = self.state.lock();
+        let finder = memchr::memmem::Finder::new(bytes);
+        let files = state.files_in(prefix).filter(|it| finder.find(&it.lock().synced()).is_some());
+        state.unreadable = files.cloned().collect();
     }
 
     /// Makes the nth write fail, part done.

@@ -39,6 +39,7 @@ pub struct State {
     pub failing_reads: u64,
     /// Only the page cache answers reads.
     pub is_device_out: bool,
+    pub unreadable: Vec<Arc<Mutex<File>>>,
     pub capacity_bytes: Option<u64>,
     pub sync_pause: Option<Pause>,
     pub read_pause: Option<Pause>,
@@ -58,6 +59,7 @@ impl State {
             last_operation: Countdown::default(),
             failing_reads: 0,
             is_device_out: false,
+            unreadable: Vec::new(),
             capacity_bytes: None,
             sync_pause: None,
             read_pause: None,
@@ -91,7 +93,7 @@ impl State {
     }
 
     /// Without the ballast. Nobody reads it, so a fault that struck it would test nothing.
-    fn files_in(&self, prefix: &str) -> impl Iterator<Item = &Arc<Mutex<File>>> {
+    pub fn files_in(&self, prefix: &str) -> impl Iterator<Item = &Arc<Mutex<File>>> {
         let counts = move |name: &Name| name.0.starts_with(prefix) && name.0 != BALLAST;
         self.files.iter().filter(move |(name, _)| counts(name)).map(|(_, file)| file)
     }

@@ -132,6 +132,7 @@ impl SimBlob {
         let is_out = state.is_device_out && options.contains(ReadOptions::DONT_CACHE);
         if is_out
             || state.failing_reads > 0
+            || state.unreadable.iter().any(|file| Arc::ptr_eq(file, &self.file))
             || !file.is_readable(offset as usize..offset as usize + len)
         {
             state.failing_reads = state.failing_reads.saturating_sub(1);

@@ -143,6 +143,7 @@ impl Chunks {
         let floor = self.floor.load(Relaxed);
         self.store.prune(floor).await?;
         self.forget_held();
+        self.index.unrecorded.prune(floor);
         Ok(floor)
     }
 

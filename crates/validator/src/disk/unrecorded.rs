@@ -12,7 +12,7 @@ use lattice_relay::Record;
 use parking_lot::Mutex;
 use std::{cmp::Reverse, collections::BTreeMap};
 
-/// Each tick the list is cut to the first so many. That is minutes of every chain's highest rate.
+/// Each tick sorts only so many, and the rest wait aside. That is minutes of every chain's highest rate.
 const MOST_BLOCKS: usize = 1 << 16;
 const LISTED_AT_ONCE: usize = 4096;
 
@@ -25,37 +25,68 @@ struct Saving {
 }
 
 #[derive(Default)]
-pub struct Unrecorded(Mutex<BTreeMap<BlockId, Saving>>);
+struct Savings {
+    active: BTreeMap<BlockId, Saving>,
+    /// With their ticks. None is forgotten, so the chains' rates bound them, as they do the chunks.
+    aside: BTreeMap<BlockId, u64>,
+}
+
+fn raise(tick: &mut u64, to: u64) {
+    *tick = to.max(*tick);
+}
+
+#[derive(Default)]
+pub struct Unrecorded(Mutex<Savings>);
 
 impl Unrecorded {
     pub fn note(&self, block: BlockId, tick: u64) {
-        let mut all = self.0.lock();
-        let saving = all.entry(block).or_default();
-        saving.tick = saving.tick.max(tick);
+        let Savings { active, aside } = &mut *self.0.lock();
+        // Only a start notes so many between two siftings.
+        if active.len() < 2 * MOST_BLOCKS {
+            raise(&mut active.entry(block).or_default().tick, tick);
+        } else {
+            raise(aside.entry(block).or_default(), tick);
+        }
     }
 
     pub fn set_chain(&self, block: &BlockId, chain: &ChainName) {
-        if let Some(saving) = self.0.lock().get_mut(block) {
+        if let Some(saving) = self.0.lock().active.get_mut(block) {
             saving.chain = Some(chain.clone());
         }
     }
 
     pub fn strike_out(&self, records: &[Record]) {
-        let mut all = self.0.lock();
+        let Savings { active, aside } = &mut *self.0.lock();
         for Record { block, tick, .. } in records {
-            if all.get(block).is_some_and(|saving| saving.tick <= *tick) {
-                all.remove(block);
+            if active.get(block).is_some_and(|saving| saving.tick <= *tick) {
+                active.remove(block);
+            }
+            if aside.get(block).is_some_and(|saved| saved <= tick) {
+                aside.remove(block);
             }
         }
     }
 
-    /// Drops those that `is_wanted` rejects, and gives the others with their ticks. Every caller cuts
-    /// the list, so the chains take turns, each with its newest first: a flood displaces only its own chain.
+    /// Forgets those that wait aside and whose day is over.
+    pub fn prune(&self, floor: u64) {
+        self.0.lock().aside.retain(|_, tick| tick.saturating_add(SPARE_TICKS) >= floor);
+    }
+
+    /// Drops those that `is_wanted` rejects, and gives the others with their ticks, up to `MOST_BLOCKS`.
+    /// Only the first get votes, so the chains take turns, each with its newest first: a flood displaces
+    /// only its own chain.
     pub fn sift(&self, is_wanted: impl Fn(&BlockId) -> bool) -> Vec<(u64, BlockId)> {
-        let mut all = self.0.lock();
-        all.retain(|block, _| is_wanted(block));
+        let Savings { active, aside } = &mut *self.0.lock();
+        active.retain(|block, _| is_wanted(block));
+        while active.len() < MOST_BLOCKS
+            && let Some((block, tick)) = aside.pop_first()
+        {
+            if is_wanted(&block) {
+                raise(&mut active.entry(block).or_default().tick, tick);
+            }
+        }
         let mut by_chain = BTreeMap::<_, Vec<_>>::new();
-        for (block, saving) in all.iter() {
+        for (block, saving) in active.iter() {
             by_chain.entry(&saving.chain).or_default().push(Reverse((saving.tick, *block)));
         }
         let mut turns = Vec::from_iter(by_chain.into_values().flat_map(|mut blocks| {
@@ -64,8 +95,9 @@ impl Unrecorded {
         }));
         turns.sort_unstable();
         let mut list = Vec::from_iter(turns.into_iter().map(|(_, Reverse(block))| block));
-        for (_, block) in list.split_off(list.len().min(MOST_BLOCKS)) {
-            all.remove(&block);
+        for (tick, block) in list.split_off(list.len().min(MOST_BLOCKS)) {
+            active.remove(&block);
+            raise(aside.entry(block).or_default(), tick);
         }
         list
     }
@@ -77,33 +109,32 @@ impl ChunkIndex {
         self.unrecorded.sift(|block| self.is_or_was_here(block) && !self.is_final(block))
     }
 
-    /// Notes those that are not final, and counts them.
-    fn recall(&self, mut blocks: Vec<BlockId>) -> usize {
+    /// Notes those that are not final.
+    fn recall(&self, mut blocks: Vec<BlockId>) {
         blocks.retain(|block| !self.is_final(block));
         for block in &blocks {
             let deadline = self.kept_until(block).or(self.lost_until(block)).unwrap_or(0);
             self.unrecorded.note(*block, deadline.saturating_sub(SPARE_TICKS));
         }
-        blocks.len()
     }
 }
 
 impl Chunks {
     /// Call it before the records are read from the floor on. It asks only the indices.
     pub async fn recall_unrecorded(&self) {
-        let (index, mut before, mut noted) = (&self.index, None, 0);
+        let (index, mut before) = (&self.index, None);
         // Damaged chunks are not listed, and one may be damaged or restored meanwhile.
-        index.recall(index.lost(MOST_BLOCKS));
+        index.recall(index.lost(usize::MAX));
         loop {
             let (blocks, next) = self.list(before, LISTED_AT_ONCE).await;
-            noted += index.recall(blocks);
-            if next.is_none() || noted >= MOST_BLOCKS {
+            index.recall(blocks);
+            if next.is_none() {
                 break;
             }
             before = next;
             commonware_runtime::reschedule().await;
         }
-        index.recall(index.lost(MOST_BLOCKS));
+        index.recall(index.lost(usize::MAX));
     }
 }
 
@@ -115,6 +146,17 @@ mod tests {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&(number as u64).to_be_bytes());
         BlockId(id)
+    }
+
+    /// Bug 1261. A start that has lost its proofs takes a day of final blocks for unrecorded ones.
+    #[test]
+    fn a_displaced_block_is_back_once_the_others_have_records() {
+        let (unrecorded, last) = (Unrecorded::default(), MOST_BLOCKS + 9);
+        (0..=last).for_each(|number| unrecorded.note(block(number), number as u64));
+        assert_eq!(unrecorded.sift(|_| true).len(), MOST_BLOCKS);
+        let record = |number| Record { block: block(number), tick: number as u64, is_ruled: true };
+        unrecorded.strike_out(&Vec::from_iter((2..=last).map(record)));
+        assert_eq!(unrecorded.sift(|it| *it != block(1)), [(0, block(0))]);
     }
 
     /// Bug 746.
@@ -132,6 +174,6 @@ mod tests {
         let expected = [last, 1, 0].into_iter().chain((12..last).rev());
         let expected = Vec::from_iter(expected.map(|number| (number as u64, block(number))));
         assert!(unrecorded.sift(|_| true) == expected);
-        assert_eq!(unrecorded.0.lock().len(), MOST_BLOCKS);
+        assert_eq!(unrecorded.0.lock().active.len(), MOST_BLOCKS);
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     jobs::{Job, JobRunner},
     reads::absence::{Failure, Nonce},
     validation::code,
-    wire::{Found, Message, Query},
+    wire::{Found, Query},
 };
 use bytes::Bytes;
 use lattice_erasure::{ProvenChunk, RebuildError};
@@ -24,7 +24,7 @@ pub enum ReadsJob {
 }
 
 pub enum ReadsDone {
-    Answer(ValidatorIndex, Message),
+    RecordRead(ValidatorIndex, Query, Found),
     Rebuilt(BlockId, Result<Bytes, Failure>),
 }
 
@@ -42,7 +42,7 @@ impl JobRunner {
             ReadsJob::ReadRecord { from, nonce, query, may_deny } => {
                 let record = shared.archive.get_or_header(&query, chunks).await.map(Box::new);
                 let released = may_deny && record.is_none();
-                ReadsDone::Answer(from, Message::Found(Found { nonce, record, released }))
+                ReadsDone::RecordRead(from, query, Found { nonce, record, released })
             }
             ReadsJob::Rebuild(header, proven) => {
                 let (root, length) = (header.chunk_root.0, header.bundle_bytes as usize);

@@ -91,7 +91,7 @@ impl Reads {
 
     pub fn on_done(&mut self, ctx: &mut Context, done: ReadsDone) {
         match done {
-            ReadsDone::Answer(to, answer) => self.server.on_answer(ctx, to, &answer),
+            ReadsDone::RecordRead(to, query, found) => self.server.on_read(ctx, to, &query, found),
             ReadsDone::Rebuilt(block, result) => self.rebuilds.finish(&block, result),
         }
     }

@@ -3,13 +3,13 @@
 use crate::{
     context::Context,
     disk::{
-        denials::{may_deny, may_deny_block},
+        denials::{may_call_lost, may_deny, may_deny_block},
         read_places::ReadPlaces,
     },
     jobs::Job,
     peers::{Budget, LEAST_PRICE_US},
     reads::{absence::Nonce, jobs::ReadsJob},
-    wire::{Message, Query},
+    wire::{Found, Message, Query},
 };
 use lattice_net::To;
 use lattice_protocol::ValidatorIndex;
@@ -62,15 +62,21 @@ impl RecordServer {
         }
     }
 
+    pub fn on_read(&mut self, ctx: &mut Context, to: ValidatorIndex, query: &Query, found: Found) {
+        let may_lack = match query {
+            _ if found.released && (ctx.disk.is_intact)() => true,
+            Query::Block(block) => may_call_lost(ctx, block),
+            _ => !ctx.disk.chunks.may_be_out(),
+        };
+        if found.record.is_some() || may_lack {
+            self.on_answer(ctx, to, &Message::Found(found));
+        } else {
+            self.reads.end(to);
+        }
+    }
+
     pub fn on_answer(&mut self, ctx: &mut Context, to: ValidatorIndex, answer: &Message) {
         self.reads.end(to);
-        let shows_a_lack = match answer {
-            Message::Found(found) if found.released && (ctx.disk.is_intact)() => false,
-            Message::Found(found) => found.record.is_none(),
-            _ => false,
-        };
-        if !(shows_a_lack && ctx.disk.chunks.may_be_out()) {
-            ctx.send(To::One(to), answer);
-        }
+        ctx.send(To::One(to), answer);
     }
 }

@@ -67,6 +67,8 @@ struct Gap {
     is_sure: bool,
     /// Only a peer's list names it.
     is_listed: bool,
+    /// A list names a saving that is later than all of its records.
+    is_unrecorded: bool,
     /// `None` if the block was pending or listed, or its chunk was damaged.
     page: Option<u64>,
     /// Higher is newer.
@@ -89,7 +91,7 @@ fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
 pub struct Repair {
     pub ledger: Ledger,
     start: Start,
-    /// While a disk that has lost data works off its peers' lists.
+    /// While a start works off its peers' lists.
     lists: Option<Lists>,
     /// This validator's own, and the height at which it was made.
     own_list: (u64, Vec<BlockId>),
@@ -198,6 +200,7 @@ impl Repair {
         if std::mem::take(&mut gap.is_listed) {
             (gap.page, gap.rounds) = (page, 0);
         }
+        gap.is_unrecorded &= record.tick < gap.tick;
         gap.has_lapsed &= record.tick <= gap.tick;
         gap.first_tick = gap.first_tick.min(record.tick);
         (gap.tick, gap.is_sure) = (gap.tick.max(record.tick), gap.is_sure || record.is_ruled);
@@ -253,9 +256,9 @@ impl Repair {
         if let Restored(bytes) = outcome {
             self.budget.charge(ctx.now, price_ms(ctx, bytes));
             ctx.meters.chunks_restored.inc();
-            if gap.is_listed {
-                ctx.disk.chunks.unrecorded.note(block, gap.tick);
-            }
+        }
+        if gap.is_unrecorded && matches!(outcome, Restored(_) | Held) {
+            ctx.disk.chunks.unrecorded.note(block, gap.tick);
         }
         let is_damaged = ctx.disk.chunks.lost_until(&block).is_some();
         let is_hopeless = match outcome {

@@ -348,19 +348,22 @@ fn ends_beside_a_silent_liar(fault: fn(&mut World), ms: u64) -> bool {
         world.run_for(ms).await;
         assert!(is_idle(world) && world.handle(VICTIM).unwrap().status().repair.unsure == 1);
         has_ended = is_done(world);
+        world.net().release();
+        world.expect("the doubt ends once the silent one answers", 120_000, is_done).await;
+        world.require(world.holds(VICTIM, &truth), "it has the chunk");
     })
     .unwrap();
     has_ended
 }
 
-/// Bug 90.
+/// Bug 1009. It hears just what an old copy hears of a saved block whose other holder is slow.
 #[test]
-fn a_silent_liar_and_a_half_spread_block_leave_nothing_missing_after_a_restart() {
+fn a_silent_holder_keeps_a_restarted_validator_in_doubt_until_it_answers() {
     let restart = |world: &mut World| {
         world.machine(VICTIM).kill();
         world.machine(VICTIM).start();
     };
-    assert!(ends_beside_a_silent_liar(restart, 60_000));
+    assert!(!ends_beside_a_silent_liar(restart, 60_000));
 }
 
 #[test]

@@ -263,14 +263,14 @@ fn a_block_that_was_only_saved_is_gone_though_one_holder_keeps_it_for_another_da
 /// Two never had a chunk, two liars say that theirs have lapsed, and the three honest holders'
 /// chunks are slow. One of those, who is also asked, has a clock that is a year ahead. Another's
 /// answers to an earlier rebuild, from before it had its chunk, arrive only now.
-#[test]
-fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
+fn outlast_liars_and_a_wrong_clock(do_lists_arrive: bool) {
     let liars = vec![(0, vec![WithholdChunks]), (1, vec![WithholdChunks])];
     simulate(&Setup { liars, period_heights: PERIOD, ..Setup::new(23, 7) }, async |world| {
         let lose_bulk_to = |first| {
             move |packet: &Packet| match decode(&packet.bytes) {
                 _ if packet.lane == Lane::Bulk && packet.to >= first => Fate::Lose,
-                // No record tells the two of it, so the clients' rebuilds are the only ones.
+                // Unless a record or a list tells the two of it, only clients rebuild it.
+                Ok(Message::Unrecorded { .. }) if packet.to >= 5 && !do_lists_arrive => Fate::Lose,
                 Ok(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
                 _ => Fate::Deliver,
             }
@@ -284,7 +284,9 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         let rebuilds = Arc::new(Mutex::new(BTreeSet::new()));
         let overheard = rebuilds.clone();
         world.net().tap(move |asker, _, bytes| {
-            if let Ok(Message::Want { purpose: Purpose::Client(rebuild), .. }) = decode(bytes) {
+            if let Ok(Message::Want { purpose, .. }) = decode(bytes)
+                && let Purpose::Client(rebuild) | Purpose::Repair(rebuild) = purpose
+            {
                 overheard.lock().insert((asker, rebuild));
             }
         });
@@ -293,7 +295,8 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
             for _ in 0..10 {
                 world.run_for(1000).await;
                 let (block, rebuilds) = (truth.id(), rebuilds.lock().clone());
-                assert_eq!(rebuilds.len(), 2);
+                assert!(do_lists_arrive || rebuilds.len() == 2);
+                assert!([2, 5].iter().all(|one| rebuilds.iter().any(|(asker, _)| asker == one)));
                 for (to, this) in rebuilds {
                     let released = |rebuild| Message::Released { block, rebuild };
                     let lack = Message::Lack { block, whole: false };
@@ -315,6 +318,17 @@ fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
         world.expect_intact(5, &truth).await;
     })
     .unwrap();
+}
+
+#[test]
+fn liars_and_a_wrong_clock_cannot_end_a_blocks_day_early() {
+    outlast_liars_and_a_wrong_clock(false);
+}
+
+/// One client's rebuild then joins that of a repair, and the liars answer that too.
+#[test]
+fn nor_can_they_while_the_block_is_being_repaired() {
+    outlast_liars_and_a_wrong_clock(true);
 }
 
 /// Chunks get another life whenever their store loses its bounds, and so outlive their block's proof.

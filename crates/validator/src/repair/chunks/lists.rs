@@ -1,8 +1,9 @@
 //! Bug 521. A block that a lost disk signed for has no record while too many of its other holders are slow.
 //!
-//! Any quorum has an honest one of them. So once its old votes have lapsed, a disk that has lost data
-//! asks which chunks have no record yet. It is done only when it has restored or disproved all that
-//! a quorum names. Each list is worked off a little at a time, so a liar's holds up only itself.
+//! Any quorum has an honest one of them. So once its old votes have lapsed, every start asks which
+//! chunks have no record yet, since an old copy knows of no loss. It is done only when it has restored
+//! or disproved all that a quorum names. Each list is worked off a little at a time,
+//! so a liar's holds up only itself.
 //!
 //! A list also denies every block that it leaves out. So what few hold is disproved without a question.
 
@@ -12,7 +13,7 @@ use lattice_net::To;
 use lattice_protocol::{BlockId, Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The chains take turns in it. That is minutes of every chain's highest rate.
+/// That is minutes of every chain's highest rate. A holder that has more gives no list.
 const MOST_LISTED: usize = 4096;
 /// Of each list.
 const TRIED_AT_ONCE: usize = 2;
@@ -53,7 +54,11 @@ impl Repair {
         if self.own_list.0 != height {
             let all = ctx.disk.chunks.unrecorded_blocks().into_iter().map(|(_, block)| block);
             let loose = all.filter(|block| ctx.state.pending_block(block).is_none());
-            self.own_list = (height, loose.take(MOST_LISTED).collect());
+            self.own_list = (height, loose.take(MOST_LISTED + 1).collect());
+        }
+        // A part of it would deny the rest.
+        if self.own_list.1.len() > MOST_LISTED {
+            return ctx.meters.dropped("repair_full");
         }
         let blocks = self.own_list.1.clone();
         ctx.send(To::One(from), &Message::Unrecorded { tick, height, blocks });
@@ -105,6 +110,7 @@ impl Repair {
                         tick,
                         first_tick: tick,
                         is_listed: true,
+                        is_unrecorded: true,
                         // First come, first tried.
                         place: u64::MAX - self.gaps_seen,
                         due_at: ctx.now + ctx.policy.answer_ms,

@@ -7,9 +7,6 @@ use crate::{
     repair::jobs::RepairJob,
 };
 
-/// For how long after its old votes have lapsed a restart still waits for held records' first tries.
-const YOUNG_MS: u64 = 30_000;
-
 /// How far the votes of earlier runs are from lapsing.
 #[derive(Default)]
 pub(super) enum Start {
@@ -22,13 +19,12 @@ pub(super) enum Start {
     Over {
         tick: u64,
         end: u64,
-        at: u64,
     },
 }
 
 impl Start {
     pub fn over(ctx: &Context) -> Self {
-        Self::Over { tick: ctx.state.tick(), end: ctx.state.records().end(), at: ctx.now }
+        Self::Over { tick: ctx.state.tick(), end: ctx.state.records().end() }
     }
 
     pub fn has_lapsed(&self) -> bool {
@@ -72,14 +68,10 @@ impl Repair {
 
     /// A held record may be of a block that was never saved and that nobody can rebuild, and silent
     /// liars can keep that from being shown. It counts as missing only if this validator may have
-    /// signed for it: on a disk that is known to have lost data, and while a start is young.
+    /// signed for it in an earlier run. No start can rule that out, since an old copy looks intact.
     pub fn progress(&self, ctx: &Context) -> Progress {
         let (all, lost) = (self.count(ctx, u64::MAX), ctx.disk.chunks.lost_count() as u64);
-        let has_lost_data = !(ctx.disk.is_intact)() && lost == 0;
         let (untried, in_doubt) = match self.start {
-            Start::Over { tick, at, .. } if !has_lost_data => {
-                (if ctx.now < at + YOUNG_MS { self.count(ctx, tick).untried } else { 0 }, 0)
-            }
             Start::Over { tick, .. } => {
                 let old = self.count(ctx, tick);
                 (old.untried, old.scarce)
@@ -109,7 +101,7 @@ impl Repair {
         match &self.start {
             // Nobody signs for a chunk before the first relay block, so no earlier run has done so.
             Start::Unasked if (ctx.started_at_genesis)() => {
-                self.start = Start::Over { tick: 0, end: 0, at: 0 }
+                self.start = Start::Over { tick: 0, end: 0 }
             }
             Start::Unasked => self.start = Start::Asked((ctx.ask_height)()),
             // A holder signs for at most the tick after that of its state.
@@ -117,7 +109,7 @@ impl Repair {
                 self.start = Start::Voted(ctx.state.tick() + 1);
             }
             Start::Voted(tick) if ctx.state.has_lapsed(*tick) => {
-                self.lists = (!(ctx.disk.is_intact)()).then(|| Lists::new(*tick));
+                self.lists = Some(Lists::new(*tick));
                 self.start = Start::over(ctx);
             }
             _ => {}

@@ -287,10 +287,10 @@ fn a_held_block_that_too_few_hold_stays_in_doubt_and_is_tried_ever_more_rarely()
     assert!(rig.is_done() && rig.progress().unsure == 0);
 }
 
-/// Bug 90. The disk may be an old copy that no peer has noticed, so the block is still shown.
+/// Bug 1009. The disk may be an old copy that no peer has noticed.
 #[test]
-fn after_a_restart_such_a_block_is_unsure_and_one_with_a_ruling_is_missing() {
-    for (is_ruled, counts) in [(false, (0, 1)), (true, (1, 0))] {
+fn after_a_restart_such_a_block_is_missing_too_and_one_with_a_ruling_is_not_unsure() {
+    for (is_ruled, counts) in [(false, (1, 1)), (true, (1, 0))] {
         let mut rig = Rig::new(true, vec![records(1..=1, is_ruled)]);
         rig.tick(VOTE_TICKS + 2);
         assert_eq!(rig.progress().missing, 1, "it has not been tried");
@@ -425,4 +425,61 @@ fn a_listed_chunk_is_listed_here_too_even_if_the_lists_end_while_it_is_written()
     rig.repair.on_outcome(&mut rig.h.ctx, block(0), Outcome::Restored(1));
     assert!(rig.is_done());
     assert_eq!(rig.h.ctx.disk.chunks.unrecorded_blocks(), [(1, block(0))]);
+}
+
+/// A validator of seven, whose start three peers have answered with a list of one block.
+fn with_a_listed_block(is_intact: bool) -> Rig {
+    let mut rig = Rig { h: Harness::new(7), ..Rig::new(is_intact, Vec::new()) };
+    rig.h.facts().disk.is_intact = Box::new(move || is_intact);
+    rig.tick(VOTE_TICKS + 2);
+    (3..6).for_each(|peer| rig.repair.on_unrecorded(peer, (1, 0), &[block(0)]));
+    rig
+}
+
+/// Bug 1009. An old copy has the mark of an intact disk.
+#[test]
+fn a_disk_that_seems_intact_is_not_done_without_a_block_that_its_peers_list() {
+    let mut rig = with_a_listed_block(true);
+    for _ in 0..3 * TRIES {
+        rig.fail_for(1, Failure::Scarce);
+        assert!(rig.progress().missing > 0);
+    }
+    assert_eq!(rig.wait(), [block(0)]);
+    rig.h.hold_until(block(0), 1);
+    rig.repair.on_outcome(&mut rig.h.ctx, block(0), Outcome::Restored(1));
+    rig.pass(0);
+    assert_eq!(rig.progress().missing, 0);
+}
+
+/// Bug 1260. The record is of the first saving, and the lists are of the second.
+#[test]
+fn a_block_that_was_saved_twice_is_listed_here_whichever_saving_brought_its_chunk() {
+    for outcome in [Outcome::Held, Outcome::Restored(1)] {
+        let mut rig = with_a_listed_block(false);
+        assert_eq!([rig.wait(), rig.wait()].concat(), [block(0)]);
+        if matches!(outcome, Outcome::Restored(_)) {
+            rig.repair.note(&rig.h.ctx, records(0..=0, false)[0], Some(0));
+        }
+        rig.h.hold_until(block(0), 1);
+        rig.repair.on_outcome(&mut rig.h.ctx, block(0), outcome);
+        assert_eq!(rig.h.ctx.disk.chunks.unrecorded_blocks(), [(1, block(0))], "{outcome:?}");
+    }
+}
+
+/// Bug 746. A list denies what it leaves out.
+#[test]
+fn a_holder_gives_all_of_its_list_or_none() {
+    for (count, listed) in [(4096, Some(4096)), (4097, None)] {
+        let mut rig = Rig::wiped(Vec::new());
+        for block in (0..count).map(block) {
+            rig.h.hold(block);
+            rig.h.ctx.disk.chunks.unrecorded.note(block, 0);
+        }
+        rig.repair.on_ask_unrecorded(&mut rig.h.ctx, 1, 0);
+        let list = rig.h.sent().into_iter().find_map(|(_, sent)| match sent {
+            Message::Unrecorded { blocks, .. } => Some(blocks.len()),
+            _ => None,
+        });
+        assert_eq!(list, listed);
+    }
 }

@@ -44,7 +44,9 @@ fn a_saved_block_is_served_after_every_holder_has_lost_its_archive() {
         save(world, &truth, &[2, 3, 4]).await;
         world.machine(6).start();
         world.net().surrender(|packet| match message_of(packet) {
-            Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
+            Some(Message::ChunkDelivery(_) | Message::Unrecorded { .. }) if packet.to == 6 => {
+                Fate::Lose
+            }
             Some(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
             _ => Fate::Deliver,
         });
@@ -77,7 +79,9 @@ fn a_saved_block_is_served_and_has_its_stage_before_any_archive_is_back() {
         let truth = orphan(world);
         save(world, &truth, &[2, 3, 4]).await;
         world.net().surrender(|packet| match message_of(packet) {
-            Some(Message::ChunkDelivery(_)) if packet.to == 6 => Fate::Lose,
+            Some(Message::ChunkDelivery(_) | Message::Unrecorded { .. }) if packet.to == 6 => {
+                Fate::Lose
+            }
             Some(Message::Attest(votes)) if votes.iter().any(is_for_a_record) => Fate::Lose,
             _ => Fate::Deliver,
         });

@@ -10,6 +10,7 @@ mod half_spread;
 mod held;
 mod helpers;
 mod idle_tips;
+mod in_turn;
 mod inventions;
 mod lost_bounds;
 mod old_chunks;
