@@ -278,6 +278,9 @@ pub struct ValidatorStatus {
     /// The relay chain's tick, by which saved certificates lapse.
     #[serde(default)]
     pub tick: u64,
+    /// A saved certificate of an earlier tick may have less than a day left.
+    #[serde(default)]
+    pub unaged_tick: u64,
     /// Blocks that are included and have not ended.
     pub pending: usize,
     /// Zero once repair is done, and the next validator's disk may be replaced.

@@ -79,6 +79,12 @@ impl State {
         Floor { tick: tick.saturating_sub(VOTE_TICKS), height }
     }
 
+    /// The oldest tick whose day begins only with the clock's next step, and so after any stall that has
+    /// not been counted yet.
+    pub fn unaged_tick(&self) -> u64 {
+        self.ticks.steps.back().map_or(0, |step| step.tick.saturating_sub(VOTE_TICKS))
+    }
+
     /// A vote outlasts a stall, and may be for a chunk that is half an hour older than itself. So of
     /// the time in which votes that still count were cast, at most a retention time ages anything.
     fn raise_floor(&mut self, params: &Params) {

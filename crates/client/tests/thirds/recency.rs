@@ -67,3 +67,13 @@ async fn a_certificate_that_was_recent_once_does_not_stay_so() {
     sleep(HOUR / 6).await;
     assert!(!is_reported_saved(&client).await);
 }
+
+/// Bug 540. Few ticks have passed, but a stall may have taken hours of the certificate's day.
+#[tokio::test(start_paused = true)]
+async fn a_certificate_whose_day_has_begun_is_not_reported() {
+    let after_a_step = || {
+        let own = ValidatorStatus { tick: 6, unaged_tick: 1, ..Default::default() };
+        NodeStatus { validator: Some(own), ..at(6) }
+    };
+    assert!(!is_reported_saved(&replaying(0, after_a_step)).await);
+}

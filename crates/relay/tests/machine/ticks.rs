@@ -133,3 +133,18 @@ fn held_records_have_their_own_bucket_and_fill_pages_that_prove_each_other() {
     );
     assert_eq!([page.earlier, full[1].earlier], [Some(full[1].link()), Some(full[0].link())]);
 }
+
+/// Bug 540. A client asks at the end of a stall of ten hours, which the clock has yet to count.
+#[test]
+fn only_an_unaged_tick_has_a_whole_day_left_after_a_stall() {
+    let mut net = Net::new(4, 1);
+    net.tick(3 * VOTE_TICKS);
+    net.age(HOUR_MS / 6);
+    let unaged = net.state.unaged_tick();
+    for hours in [10, 24] {
+        net.tick(3 * VOTE_TICKS);
+        net.age(hours * HOUR_MS);
+    }
+    net.tick(3 * VOTE_TICKS);
+    assert_eq!((unaged, net.state.floor().tick), (2 * VOTE_TICKS, 2 * VOTE_TICKS));
+}
