@@ -4,14 +4,14 @@ summary: "Repair gave a stored block up while one file of a peer could not be re
 
 # Bug 1008: Repair gave a block up while one file of a peer was unreadable
 
-**Open.** The test of the validators' disks at 17f47d9e found it. A new disk said 0 without a stored block, and the next new disk lost it.
+**Fixed.** The test of the validators' disks at 17f47d9e found it. A new disk said 0 without a stored block, and the next new disk lost it.
 
-**The cause.** A validator said "I lack it" of a chunk that might come back, unless its whole disk was out. Repair counts that as a denial, and does not try again.
+**The cause.** A validator said "I lack it" of a chunk that might come back, unless its whole disk was out. It said so to rebuilds and to lookups. Repair counts that as a denial, and does not try again.
 
-**The try.** A rebuild does not get that answer while the chunk may come back.
+**The first try,** commit cb417ad7, was taken back with that for [bug 1009](bug-1009-old-copy-asks-for-lists.md). Its part for lookups had been dropped before. That part is needed: if no holder can read, nobody gives the header, and no rebuild begins.
 
-**Its test** was `repair_hears_no_denial_of_a_chunk_that_may_come_back`.
+**The fix.** One rule, `may_call_lost`, decides for both. A validator is silent on a chunk that may come back, until its own repair has restored or disproved it. Lookups ask the rule after the read, since that read may be the first to fail.
 
-**The cost.** A block whose disproof needs that peer's denial stays in doubt for as long as the peer's store hopes to read the chunk.
+**The tests** are `a_new_disk_waits_for_a_file_that_a_peer_cannot_read` and `a_new_disk_waits_for_a_file_that_no_peer_can_read`. Both failed before.
 
-**Taken back.** Commit cb417ad7 has the try and its test. It made the seeds and three simulated tests fail, probably since with lists at every start a validator restores chunks that those tests need it to lack.
+**The cost.** A block whose disproof needs that peer's denial stays in doubt for as long as the peer's store hopes to read the chunk, which is a day at most.

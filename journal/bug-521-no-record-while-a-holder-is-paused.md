@@ -18,6 +18,6 @@ The new disk said 0 without them. The paused validator came back, the third was 
 | No vote for a tick while a chunk has no record | One chunk from a liar stops the ticks. |
 | The holder counts such a chunk as missing | One chunk from a liar keeps it above 0 for a day. |
 
-**What remains.** A list has the newest 4,096. An old copy of a disk that nobody notices does not ask.
+**What remained** became bugs [1009](bug-1009-old-copy-asks-for-lists.md) and [1261](bug-1261-lists-that-were-cut.md).
 A peer that has lost data too answers with what it has, and so counts among the faulty third.
 Lists full of junk took hours to disprove, which was [bug 641](bug-641-lists-of-junk.md).

@@ -15,6 +15,6 @@ It had to be a block that was never included, so no client had heard `saved` of 
 **Our first plan was wrong.** It was that a full list should deny nothing. But whoever can flood one holder can flood all, and then no list names the block, so it is lost all the same.
 The plan would also have brought back bug 641.
 
-**What remains.** A chain can push its own blocks off. If 300 chains flood at once, each keeps its newest 13. After a restart the earlier chunks share one turn, until a vote has read their headers.
+**What remained** was that a chain could push its own blocks off. That is [bug 1261](bug-1261-lists-that-were-cut.md).
 
 **The test** is `a_flood_displaces_only_its_own_chains_oldest_blocks`.

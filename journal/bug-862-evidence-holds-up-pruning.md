@@ -1,6 +1,6 @@
 # Bug 862: After a punishment, the archive frees its space late
 
-**Open.** It loses nothing, and no expired record is served.
+**Fixed.** It lost nothing, and no expired record was served.
 
 **How it shows.** In [the hour with pruning](hand-over-scenarios.md#the-hour), the archive of proofs was level at 5.7 MB from minute 21. From minute 32 it grew again on every validator. Two liars had been disabled in minute 10.
 
@@ -9,6 +9,8 @@ That segment is then sealed only by its size. Its space comes back once two thir
 
 **The bound,** by reading, is three times the live proofs, and one segment of 128 MiB for each such record that begins one. Beside a day's chunks that is little.
 
-**A fix** would also seal a segment of evidence before it takes a record that expires. We found it too late to play the hour again.
+**The fix.** A record that expires is compared with the segment's first that expires. Sealing a segment of evidence at once would have cost two segments for each offence. The hour was not played again.
 
-**The test** is `so_they_are_behind_one_that_is_kept_for_good`, which is expected to fail.
+**The cost.** Evidence is copied forward when its segment's proofs have expired.
+
+**The test** is `so_they_are_behind_one_that_is_kept_for_good`, which failed before.

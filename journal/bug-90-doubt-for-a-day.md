@@ -28,5 +28,5 @@ That doubles the signatures and syncs of saving, and changes the proof that clie
 
 ## With held records
 
-[Only a block with a record can now leave a doubt](ticks-and-records.md), and that takes the votes of a third and one. After a plain restart it counts as `chunks_unsure`, and `chunks_missing` is 0.
-On a disk that has lost data it still counts as missing. That has no fix: with the liars silent, a saved block whose holders are slow looks the same.
+[Only a block with a record can now leave a doubt](ticks-and-records.md), and that takes the votes of a third and one.
+It counts as missing after every start, since leaving plain restarts out [lost blocks](bug-1009-old-copy-asks-for-lists.md). That has no fix: with the liars silent, a saved block whose holders are slow looks the same.

@@ -631,3 +631,10 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 |---|---|---|
 | `posts_in_a_row_need_fewer_rounds_than_there_are_posts` | It is `posts_that_waive_the_look_need_fewer_rounds_than_there_are_posts`, and posts with `current=false`. **A plain post is held to less speed.** | It demanded that a plain post skip its look, which is the bug. |
 | `a_post_that_comes_when_it_is_expected_waits_for_no_look` | It is `a_post_that_comes_when_it_is_expected_needs_a_look_too`, and demands 503 where it demanded 200. | The same. |
+
+## With lists at every start
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| `liars_and_a_wrong_clock_cannot_end_a_blocks_day_early`, and two `a_saved_block_is_served…` | They keep a validator from repairing a block by losing the votes for its record. A list now tells of the block too. | They lose those lists as well, and keep every check. `nor_can_they_while_the_block_is_being_repaired` plays the first with the lists delivered. |
+| `a_silent_liar_and_a_half_spread_block_leave_nothing_missing_after_a_restart`, `after_a_restart_such_a_block_is_unsure…` | They demanded the 0 that [loses a block](bug-1009-old-copy-asks-for-lists.md) on an old copy. | With the same faults, their successors demand a count above 0. The first also demands 0 and the chunk once the silent holder answers. |

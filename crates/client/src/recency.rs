@@ -14,8 +14,8 @@ use tokio::time::Instant;
 const GRACE_SHARE: u64 = 360;
 
 impl Client {
-    /// `Ok` if a third and one, who are synced, have not come far past the certificate's tick.
-    /// It is `stale` if a third and one have.
+    /// `Ok` if a third and one, who are synced, have not come far past the certificate's tick,
+    /// and have not begun to count its day. It is `stale` if a third and one have.
     pub async fn confirm_recent(&self, saved: &SavedCertificate) -> Result<(), Error> {
         let params = self.validator_set().params();
         let grace_ms = params.retention_ms / GRACE_SHARE;
@@ -29,7 +29,9 @@ impl Client {
         let ask = |at| async move {
             match self.status(at).await? {
                 status if !status.synced => Err(Code::NotSynced.because("it is not synced").into()),
-                status => Ok(status.validator.is_none_or(|own| own.tick < too_high)),
+                status => Ok(status
+                    .validator
+                    .is_none_or(|own| own.tick < too_high && own.unaged_tick <= saved.tick)),
             }
         };
         let (asked, certain) = (Instant::now(), self.certain());
