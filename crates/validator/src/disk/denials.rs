@@ -10,16 +10,14 @@ pub fn may_deny(ctx: &Context) -> bool {
 }
 
 /// Whether it may say "I lack it, and am not whole". A peer's repair gives the block up on that word,
-/// so it must hold for good. An intact disk has shown that what it cannot read is owed to nobody.
+/// so it must hold for good.
 pub fn may_call_lost(ctx: &Context, block: &BlockId) -> bool {
     let chunks = &ctx.disk.chunks;
-    let is_unread = chunks.may_come_back(block) && !(ctx.disk.is_intact)();
-    !(is_unread || chunks.contains(block) || chunks.may_be_out())
+    // Asking the store also hastens its next try, so that comes before what would spare it.
+    !chunks.contains(block) && !chunks.may_come_back(block) && !chunks.may_be_out()
 }
 
-/// Repair gives a chunk up once too few others can be read, and the disk is then intact again.
-/// But all those disks may be out for a while only, so a client is told nothing of that block.
+/// A disk can be intact again while a chunk is still unread, and a client is told nothing of that block.
 pub fn may_deny_block(ctx: &Context, block: &BlockId) -> bool {
-    // Asking the store also hastens its next try, so that comes before what would spare it.
-    !ctx.disk.chunks.contains(block) && !ctx.disk.chunks.may_come_back(block) && may_deny(ctx)
+    may_call_lost(ctx, block) && may_deny(ctx)
 }

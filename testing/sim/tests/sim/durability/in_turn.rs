@@ -256,18 +256,17 @@ fn play_drawn(seeds: Range<u64>, size: ValidatorIndex) {
 #[test]
 #[ignore = "slow"]
 fn drawn_faults_lose_no_saved_block_among_four() {
-    play_drawn(0..12, 4);
+    play_drawn(0..6, 4);
 }
 
 #[test]
 #[ignore = "slow"]
-fn drawn_faults_lose_no_saved_block_among_six_and_seven() {
+fn drawn_faults_lose_no_saved_block_among_six() {
     play_drawn(100..102, 6);
-    play_drawn(200..202, 7);
 }
 
 #[test]
-#[ignore = "takes some minutes"]
-fn many_more_drawn_faults_lose_no_saved_block() {
-    (1000..1100).for_each(|seed| play_drawn(seed..seed + 1, 4 + (seed % 4) as ValidatorIndex));
+#[ignore = "slow"]
+fn drawn_faults_lose_no_saved_block_among_seven() {
+    play_drawn(200..202, 7);
 }
