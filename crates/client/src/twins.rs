@@ -48,8 +48,8 @@ pub struct Crossing {
     asking: Client,
     has_chain: bool,
     final_number: u64,
-    /// Blocks that may have twins, but whose numbers' proofs have expired.
-    unproven: BTreeSet<BlockId>,
+    /// Blocks that are known to have lost their numbers to rivals.
+    losers: BTreeSet<BlockId>,
     /// From each old id to its twin's.
     pub twins: BTreeMap<BlockId, BlockId>,
 }
@@ -92,8 +92,8 @@ impl Client {
             }
         };
         let asking = Self::of_past(self.validator_set().clone());
-        let (unproven, twins) = Default::default();
-        Crossing { client: self, asking, has_chain, final_number, unproven, twins }
+        let (losers, twins) = Default::default();
+        Crossing { client: self, asking, has_chain, final_number, losers, twins }
     }
 
     /// Every tip of this epoch is past all that the earlier ones have finalized, so it need not be current.
@@ -155,17 +155,18 @@ impl Crossing {
         let validator_set = self.client.validator_set().clone();
         if old.number <= self.final_number {
             let winner = match self.asking.final_block(&old.chain, old.number).await {
-                Err(error) if error.code() == Some(Code::Expired) => {
-                    self.unproven.insert(old.id());
-                    return Ok(old);
-                }
+                Err(error) if error.code() == Some(Code::Expired) => return Ok(old),
                 proof => proof?.header,
             };
-            let may_have_parent = [old.parent, parent].contains(&winner.parent)
-                || self.unproven.contains(&old.parent);
-            let is_alike = may_have_parent && (are_alike(&old, &winner) || are_same(&old, &winner));
+            // The parent's twin is unknown if its proof has expired, or its file is lost.
+            let is_alike = match [old.parent, parent].contains(&winner.parent) {
+                true => are_alike(&old, &winner) || are_same(&old, &winner),
+                false => are_alike(&old, &winner) && !self.losers.contains(&old.parent),
+            };
             let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
-            return Ok(blocking(move || Some(winner).filter(is_twin)).await.unwrap_or(old));
+            let twin = blocking(move || Some(winner).filter(is_twin)).await;
+            self.losers.extend(twin.is_none().then(|| old.id()));
+            return Ok(twin.unwrap_or(old));
         }
         let header = old.clone();
         let twin = blocking(move || twin(&validator_set, &header, parent, &bundle)).await;

@@ -28,7 +28,7 @@ use std::{
 use tokio::sync::{OwnedMutexGuard, watch};
 
 const GENESIS: &str = "genesis.json";
-const TWINS: &str = "twins.json";
+pub(super) const TWINS: &str = "twins.json";
 
 /// A gateway's place among the epochs.
 pub(super) struct Epoch {
@@ -179,7 +179,6 @@ impl Gateway {
             self.client.validator_set().epoch() > 1 && block.stage < Stage::Included;
         let may_have_one = block.chain == self.chain
             && (may_have_crossed || matches!(block.stage, Stage::Expired | Stage::Dropped))
-            && !self.ledger.borrow().status(block.parent).is_some_and(|it| it.stage.is_dead())
             && block.number > 0;
         let (is_due, is_own) = {
             let ledger = self.ledger.borrow();
@@ -197,6 +196,9 @@ impl Gateway {
             Err(no) if matches!(no.code, Code::Expired | Code::NotFinal) => return Ok(None),
             proof => proof?,
         };
+        if !self.may_share_parent(&block.header, &proof.header).await? {
+            return Ok(None);
+        }
         let _turn = self.fetches.acquire().await;
         match self.questions.client.is_twin(&block.header, &proof).await {
             Ok(is_twin) => Ok(is_twin.then_some(proof)),
@@ -209,6 +211,24 @@ impl Gateway {
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The same bundle after another history is another block.
+    async fn may_share_parent(
+        &self,
+        own: &lattice_protocol::Header,
+        winner: &lattice_protocol::Header,
+    ) -> Result<bool, Problem> {
+        let parent = self.ledger.borrow().status(own.parent);
+        Ok(match parent {
+            _ if own.parent == winner.parent => true,
+            Some(parent) if parent.stage.is_dead() => false,
+            // With another number of validators, each step would fetch a bundle.
+            Some(parent) if own.chunk_root == winner.chunk_root => {
+                Box::pin(self.final_twin(&parent)).await?.is_some()
+            }
+            _ => own.parent_head == winner.parent_head,
+        })
     }
 
     /// Waits for a post's turn, and gives the gateway that is to take it. All epochs share the turns.

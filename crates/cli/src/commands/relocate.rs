@@ -4,6 +4,7 @@ use super::keygen::{host_and_port, url};
 use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
+use lattice_names::{Address, Reach};
 use lattice_node::{Config, Identity, read_genesis};
 use lattice_protocol::{Change, Location, Signed};
 use lattice_relay::Rejection;
@@ -43,13 +44,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          of the validators"
     );
     let client = config.client(identity.validator_set.clone());
-    for url in [&wish.api, &format!("http://{}", wish.address)] {
-        ensure!(
-            client.may_follow(url),
-            "nobody would follow a move to {url}, which is more local than this network's addresses; \
-             that takes a change of the validators"
-        );
-    }
+    let members = &identity.validator_set.genesis().validators;
+    let mesh = Reach::new(members.iter().map(|it| it.address.clone()));
+    ensure!(
+        client.may_follow(&wish.api)
+            && Address::new(wish.address.clone()).ip().is_none_or(|ip| mesh.has(ip)),
+        "nobody would follow a move to an address that is more local than this network's; that \
+         takes a change of the validators"
+    );
     let filing = telling_outages(&client, file(&client, &identity, wish));
     let filing = waiting(|| "waiting for the relay chain".into(), filing);
     let Location { validator, address, api, .. } =

@@ -63,7 +63,9 @@ async fn a_repeat_on_a_twins_old_id_is_not_called_untaken() {
     }
     until(async || (gateway.post(&query, "d").await.0 == 200).then_some(())).await;
     validators.script(|_, path| no(Code::NotSynced).filter(|_| is_look(path)));
-    assert_eq!(gateway.post(&query, "d").await.0, 500);
+    // A look that was under way may yet let it answer for certain.
+    let (status, body) = gateway.post(&query, "d").await;
+    assert!(status == 500 || (status, &body["number"]) == (200, &json!(2)), "{body}");
 }
 
 /// Bug 1171.
@@ -72,14 +74,17 @@ async fn a_queue_crosses_onto_the_tips_twin_although_earlier_proofs_have_expired
     let (validators, _gateway, _archive, own) = three_blocks().await;
     let (twins, key) = (twins_of(&validators, &own), SigningKey::new(&PRODUCER));
     keep_only(&validators, &twins[1..2]);
-    let mut crossing = Client::new(validators.set.clone()).wait_arrival(&chain(0)).await;
-    let mut parent = None;
-    for (proof, bundle) in own.iter().zip(["a", "b", "c"]) {
-        let header = SignedHeader::new(&validators.set, &key, proof.header.clone());
-        let draft = Draft { header, bundle: bundle.into(), chain_updates: None, key: None };
-        parent = Some(crossing.sign_again(&key, draft).await.header.body.parent);
+    // Bug 1182: the first block's file may be lost too.
+    for lost in [0, 1] {
+        let mut crossing = Client::new(validators.set.clone()).wait_arrival(&chain(0)).await;
+        let mut parent = None;
+        for (proof, bundle) in own.iter().zip(["a", "b", "c"]).skip(lost) {
+            let header = SignedHeader::new(&validators.set, &key, proof.header.clone());
+            let draft = Draft { header, bundle: bundle.into(), chain_updates: None, key: None };
+            parent = Some(crossing.sign_again(&key, draft).await.header.body.parent);
+        }
+        assert_eq!(parent, Some(twins[1].ruling.block));
     }
-    assert_eq!(parent, Some(twins[1].ruling.block));
 }
 
 /// Bug 1165.
@@ -93,4 +98,19 @@ async fn the_same_body_in_another_envelope_is_a_twin() {
     assert!(client.is_twin(&repeat, &proof).await.unwrap());
     repeat.mail.as_mut().unwrap().body = proof.genesis;
     assert!(!client.is_twin(&repeat, &proof).await.unwrap());
+}
+
+/// Bug 1180.
+#[tokio::test]
+async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
+    let (validators, gateway, _archive, mut own) = three_blocks().await;
+    validators.script(|_, path| {
+        no(Code::WrongRules).filter(|_| matches!(path, ["hand-in" | "admission"]))
+    });
+    assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
+    own[0].header.bundle_bytes += 1;
+    keep_only(&validators, &twins_of(&validators, &own));
+    let tip = async || gateway.get("/v1/chains/chain-0").await.1["final"]["number"].as_u64();
+    until(async || tip().await.filter(|&number| number == 3)).await;
+    assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
 }
