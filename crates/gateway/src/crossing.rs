@@ -27,6 +27,7 @@ use std::{
 };
 use tokio::sync::{OwnedMutexGuard, watch};
 
+const TWIN_TIME: Duration = Duration::from_secs(2);
 const GENESIS: &str = "genesis.json";
 pub(super) const TWINS: &str = "twins.json";
 
@@ -175,6 +176,15 @@ impl Gateway {
     /// The final twin of a block that another gateway, or a lost disk, has taken across. An error
     /// claims nothing, where "it has lost" could make a team pay twice.
     pub(super) async fn final_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
+        let search = self.find_twin(block);
+        if block.stage != Stage::Dropped {
+            return search.await;
+        }
+        // "Dropped" claims nothing, so it stands while the network cannot say more.
+        Ok(tokio::time::timeout(TWIN_TIME, search).await.ok().and_then(Result::ok).flatten())
+    }
+
+    async fn find_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
         let may_have_crossed =
             self.client.validator_set().epoch() > 1 && block.stage < Stage::Included;
         let may_have_one = block.chain == self.chain
