@@ -97,7 +97,7 @@ fn rank(
     is_queued: bool,
 ) -> Option<Owed> {
     let participant = is_queued.then(|| as_participant(ctx, pending));
-    let Some(Drawn { tranche, is_high }) = drawn else { return participant };
+    let Some(Drawn { tranche, levels, is_high }) = drawn else { return participant };
     match participant {
         Some(participant) if is_high && round(ctx, pending) == 0 => {
             Some(Owed { drawn: true, ..participant })
@@ -105,7 +105,7 @@ fn rank(
         // A needed checker keeps to the approvals' share: the certificate is what sends a false
         // dispute to the back of the queue.
         _ => {
-            let delay_ms = assignment::delay_ms(&ctx.policy, ctx.thresholds(), tranche);
+            let delay_ms = assignment::delay_ms(&ctx.policy, ctx.thresholds(), levels, tranche);
             let (pending, rank) = (pending.clone(), pending.timeline().included_ms + delay_ms);
             Some(Owed { pending, share: Share::Approval, rank, drawn: true, called: true })
         }

@@ -336,6 +336,14 @@ fn a_high_ticket_gives_way_to_a_low_one_of_a_block_that_came_a_second_later() {
 }
 
 #[test]
+fn a_surplus_check_gives_way_in_a_queue_of_seconds_but_not_for_ever() {
+    let (first, ceiling) = bounds(0);
+    let (mut low, mut high) = (checker(0, first / 4), checker(ceiling - 5, ceiling));
+    let later_ms = owed(&mut high).1 - owed(&mut low).1;
+    assert!((5000..12_000).contains(&later_ms), "{later_ms}");
+}
+
+#[test]
 fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
     let mut net = DRAWN.clone();
     net.idle(2000);
