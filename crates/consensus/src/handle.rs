@@ -76,6 +76,7 @@ pub struct Shared {
     pub lacks_a_quorum: AtomicBool,
     pub is_starved: AtomicBool,
     pub is_overloaded: AtomicBool,
+    pub leads_slowly: AtomicBool,
     pub started_at_genesis: AtomicBool,
     pub counters: Counters,
 }
@@ -136,6 +137,7 @@ impl Shared {
             lacks_a_quorum: AtomicBool::new(false),
             is_starved: AtomicBool::new(false),
             is_overloaded: AtomicBool::new(false),
+            leads_slowly: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
             counters,
         }
@@ -225,6 +227,11 @@ impl Consensus {
     /// A validator that is short of time itself gives the leaders more, sooner.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    }
+
+    /// Has this validator propose no sooner than it would with nothing to propose.
+    pub fn set_leads_slowly(&self, leads_slowly: bool) {
+        self.shared.leads_slowly.store(leads_slowly, Ordering::Relaxed);
     }
 
     /// A validator that is short of CPU itself gives the leaders more time, sooner.

@@ -41,6 +41,23 @@ fn an_idle_log_beats_slowly_and_an_entry_makes_the_next_block() {
 }
 
 #[test]
+fn slow_leaders_keep_the_idle_pace_although_entries_wait_and_lose_no_view() {
+    for size in [4, 13] {
+        run(size, 1, async |net| {
+            net.advance(2, 3000).await;
+            (0..size).for_each(|one| net.consensus(one).set_leads_slowly(true));
+            let (height, began_ms) = (net.top(), net.now_ms());
+            worst_entry_ms(net, 1, 30, 2000).await;
+            assert!((net.now_ms() - began_ms) / (net.top() - height) >= 500);
+            assert_eq!(net.counted("skipped"), 0);
+            (0..size).for_each(|one| net.consensus(one).set_leads_slowly(false));
+            net.advance(1, 3000).await;
+            assert!(worst_entry_ms(net, 1, 5, 1000).await < 160);
+        });
+    }
+}
+
+#[test]
 fn the_same_seed_gives_the_same_log() {
     let finals = || {
         let mut finals = None;

@@ -64,7 +64,6 @@ fn accepted_blocks_end_in_time_with_too_little_cpu() {
 /// The same run, held only to the promised 60 s and to fair service.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "it misses its limits")] // Open bug 270.
 fn accepted_blocks_end_within_a_minute_with_too_little_cpu() {
     const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
     let script = Script::parse(TOO_LITTLE_CPU).unwrap();
@@ -72,11 +71,59 @@ fn accepted_blocks_end_within_a_minute_with_too_little_cpu() {
     keeps_its_limits(script, a_minute, |setup| setup.hosts = Some(HOST));
 }
 
-/// Only the event loop's own work takes that run over the minute, and nothing else may.
+/// The same without the price of the event loop's own work.
 #[test]
 #[ignore = "long"]
 fn accepted_blocks_end_within_a_minute_if_the_event_loop_is_free() {
     lattice_sim::with_a_free_event_loop(accepted_blocks_end_within_a_minute_with_too_little_cpu);
+}
+
+/// A third of the backers ignore the pace.
+fn with_lax_backers(script: &str) -> Script {
+    let count = (Script::parse(script).unwrap().scenario.validators - 1) / 3;
+    let liars =
+        format!("[[adversaries]]\ncount = {count}\nfrom_s = 0\nbehaviours = ['ignore-pace']");
+    Script::parse(&format!("{script}{liars}")).unwrap()
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "waited 60 s or more")] // Open bug 1320.
+fn accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace() {
+    const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
+    let a_minute = |it: &mut Script| it.scenario.expect.accepted_max_s = Some(60.0);
+    keeps_its_limits(with_lax_backers(TOO_LITTLE_CPU), a_minute, |setup| setup.hosts = Some(HOST));
+}
+
+/// The same run, from the moment that no liar can bring about alone.
+#[test]
+#[ignore = "long"]
+fn saved_blocks_end_within_a_minute_although_a_third_ignore_the_pace() {
+    const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
+    let mut plan = with_lax_backers(TOO_LITTLE_CPU).plan(100, 3).unwrap();
+    (plan.setup.quick, plan.setup.hosts) = (true, Some(HOST));
+    let figures = measure(&plan).unwrap();
+    assert!(*figures.saved_to_final_ms().last().unwrap() < 60_000, "{figures}");
+}
+
+/// The chains offer about three times what the links carry.
+const TOO_LITTLE_LINK: &str =
+    "name = 'too-little-link'\nseed = 3\nduration_s = 120\nvalidators = 28
+    overloaded = true
+    [[chains]]\ncount = 24\ninterval_ms = 6000\nphase = 'spread'
+    bundle_bytes = [1000000, 2000000]\ncost_ms = [5, 15]
+    [network]\nmbit_s = 10\n";
+
+/// Bug 1321.
+#[test]
+#[ignore = "long"]
+fn accepted_blocks_end_within_a_minute_with_too_little_link() {
+    let script = Script::parse(TOO_LITTLE_LINK).unwrap();
+    let mut plan = script.plan(500, 3).unwrap();
+    plan.setup.quick = true;
+    plan.setup.scale_bundles(32);
+    let figures = measure(&plan).unwrap();
+    assert_eq!(figures.misses(&script.scenario), [""; 0], "{figures}");
 }
 
 /// `second-crash` in small, as its drill turns out: 29 s without a quorum.
