@@ -1,6 +1,7 @@
 # Bug 270: with too little CPU, accepted blocks wait over 60 s again
 
-**Open.** No answer is wrong.
+**Fixed.** [Surplus checks and relay blocks now give way](surplus-checks-and-a-slow-lead.md) to needed checks. The longest wait is 37 s, and 48 and 49 s on two other seeds, and every chain is served. Its test passes unchanged.
+A first burst that is larger still is [bug 45](bug-45-too-little-cpu.md). The rest of this page is from before the fix.
 
 **How it shows.** The small simulated run of [bug 45](bug-45-too-little-cpu.md), 31 validators on 1.5 cores, had a longest wait of 50 s from acceptance. It now has 62 to 67 s, by the commit,
 and some chains get under half the mean service. Three other seeds gave 57, 58 and 60.5 s.

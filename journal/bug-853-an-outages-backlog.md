@@ -26,7 +26,18 @@ This is of the second run. The quorum is back at 56 s.
 - Of that work, 34% was BLS signatures, 19% the chains' rules, 14% the kernel, and 7% coding and hashing. A block had 54 checks, and 40 honest approvals in its certificate.
 
 So no order of the work would meet the limit on this machine. It needs cheaper blocks, and no fix was tried.
-Holders also refused 15,000 requests to sign, probably repeats beyond their senders' budgets. We did not find out whether that cost time.
 
-**The tests** are in `sim/late_scenarios`: 31 validators, without a quorum for 29 s. `an_outages_backlog_is_cleared_in_time_on_a_crowded_host` takes 18 s on five cores, and is expected to fail.
+## The refused requests
+
+Holders also refused 15,000 requests to sign. We guessed that those were repeats beyond their senders' budgets. In the simulator, none is.
+
+[The scenario](../experiments/lax-backers/README.md), simulated with its 200 validators on 32 cores, has 41,434 refusals. Every one is by a holder that is still catching up.
+Backers send a chunk as soon as its holder connects. A restarted holder's state is then some ticks old, so it takes the request's tick for a far-off one, and drops the chunk.
+
+A trial kept those chunks until the holder had caught up. That spared all 110 rebuilds, but the longest wait went from 34.9 to 35.7 s, so it was left out.
+That run keeps the 10 s either way. Real processes start more slowly, and were not measured.
+
+## The tests
+
+They are in `sim/late_scenarios`: 31 validators, without a quorum for 29 s. `an_outages_backlog_is_cleared_in_time_on_a_crowded_host` takes 18 s on five cores, and is expected to fail.
 With a core for each validator the same run keeps the 10 s, and must pass.
