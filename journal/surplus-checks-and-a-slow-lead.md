@@ -46,9 +46,9 @@ A relay block costs every validator the same CPU however little it holds, and ch
 Two late wakings in 10 s count as overloaded and short of CPU, and a noisy host has those with cores to spare. Without the last condition, such hosts would turn finality in under a second into several.
 Liars can make an approval late, but that slows no leader that has CPU. On two other seeds, both changes took 57 and 55 s to 48 and 49 s, and 165 and 180 blocks to 274 and 275.
 
-**The cost.** While it acts, each step that needs a relay block takes up to a second. Without the last condition, `backlog` recovered in 16.0 s instead of 14.8, or in 14.1 to 14.7 s with the second row's delay.
+**The cost.** While it acts, each step that needs a relay block takes up to a second.
 
-`standing-queue`, in which a third withhold their checks, went from 46 to 42 s with both changes, also without the last condition.
+With both changes, but without the last condition, `standing-queue` went from 46 to 42 s. `backlog` recovered in 11.2 s instead of 16.0, and in 14.8 with the slow lead alone.
 
 ## Not run
 

@@ -347,7 +347,7 @@ fn a_surplus_check_gives_way_in_a_queue_of_seconds_but_not_for_ever() {
 fn a_leader_slows_down_only_if_it_is_short_of_cpu_and_an_approval_is_late() {
     for (is_starved, age_s) in [(true, 6), (true, 3), (false, 6)] {
         let mut net = DRAWN.clone();
-        (0..age_s).for_each(|_| _ = net.idle(1000));
+        (0..age_s).for_each(|_| net.idle(1000));
         let mut h = Harness::of(net, 0);
         let now = h.ctx.now;
         h.ctx.overload.on_sign(now);
