@@ -67,6 +67,8 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
 | [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
 | [what-mail-removes](what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
+| **Load** | | |
+| [surplus-checks-and-a-slow-lead](surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
 | **Tests and reviews** | | |
 | [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 | [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
@@ -392,7 +394,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [247](bug-247-nothing-saved-behind-a-proxy.md) | Behind nginx, Caddy or Traefik no bundle over 16 KiB was saved. | fixed |
 | [248](bug-248-proxy-errors-unseen.md) | `submit` retried a proxy's 413 for ever. | fixed |
 | [255](bug-255-a-verdict-races-an-adoption.md) | A validator stopped when its verdict raced an adoption. | fixed |
-| [270](bug-270-a-starved-burst.md) | With too little CPU, accepted blocks wait over 60 s again. | **open** |
+| [270](bug-270-a-starved-burst.md) | With too little CPU, accepted blocks wait over 60 s again. | fixed |
 | [280](bug-280-far-jumps.md) | Jumps through large code take longer than their fuel counts as. | fixed |
 | [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
 | [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
@@ -423,7 +425,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [504](bug-504-an-old-id-gets-no-answer.md) | After a change of validators, a wiped gateway could give no answer for an old id. | fixed |
 | [520](bug-520-orphaned-by-a-twin.md) | A block was called orphaned because its parent's twin was final. | fixed |
 | [521](bug-521-no-record-while-a-holder-is-paused.md) | A new disk was done without a saved block whose other holders were too slow to make its record. | fixed |
-| [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | **fixed in part** |
+| [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | fixed |
 | [541](bug-541-a-stall-ends-the-wait.md) | A stall ended the wait of an order. | fixed |
 | [542](bug-542-a-stall-that-is-run-through.md) | Validators that ran through a stall voted for its whole length before the votes from before it had lapsed. | fixed |
 | [560](bug-560-a-thousand-short-of-cpu.md) | A thousand validators that are short of CPU fall behind under attack. | **open** |
@@ -454,7 +456,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [853](bug-853-an-outages-backlog.md) | The drill `second-crash` misses its limit of 10 s on recovery. | **open** |
 | [860](bug-860-tiny-hand-ins-starve-others.md) | Tiny hand-ins starved every other one. | fixed |
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
-| [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | **open** |
+| [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | fixed |
 | [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **open** |
 | [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
@@ -470,8 +472,9 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1005](bug-1005-lower-cap.md) | After a change had lowered the cap on bundles, larger final blocks were never repaired. | fixed |
 | [1006](bug-1006-asleep-through-four-changes.md) | A gateway that slept through four changes never started. | fixed |
 | [1007](bug-1007-imported-proof.md) | An import got 200 and threw its proof away. | fixed |
-| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | **open** |
-| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a stored block that had no record yet. | **open** |
+| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | fixed |
+| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a block that it had stored. | fixed |
+| [1010](bug-1010-an-old-epoch-moves.md) | An old epoch was lost when its validators moved. | fixed |
 | [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
 | [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
 | [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
@@ -480,20 +483,29 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
 | [1017](bug-1017-stage-denies-old-block.md) | After a change, the stage of a final block is denied. | fixed |
 | [1018](bug-1018-unread-mail.md) | The inbox and `receive` said that no message waits while payments did. | fixed |
+| [1019](bug-1019-a-rejected-order-comes-back.md) | A rejected order took effect later. | **fixed in part** |
+| [1020](bug-1020-sibling-of-a-final-block.md) | A distant gateway signed a sibling of a final block. | fixed |
 | [1021](bug-1021-lost-approvals.md) | After 9 s without packets, chains stopped becoming final. | fixed |
 | [1022](bug-1022-a-cut-of-time.md) | An order cut a block's time, and the chain stopped behind its queue. | fixed |
 | [1023](bug-1023-a-cold-gateway.md) | A gateway without compiled rules signed a block that was too slow. | fixed |
 | [1024](bug-1024-raised-mean.md) | A chain stayed stopped after its reservation was raised. | fixed |
 | [1025](bug-1025-hung-worker.md) | One hung worker stopped a gateway without end. | fixed |
 | [1026](bug-1026-backlog.md) | A backlog of payments stopped `receive` for good. | fixed |
+| [1027](bug-1027-no-withdrawal.md) | `join` gave up and left its endorsement. | fixed |
+| [1028](bug-1028-ports-in-use.md) | A plan gave out the ports of an epoch that still ran. | fixed |
+| [1029](bug-1029-rejoin-without-records.md) | `init --rejoin` took a genesis on which no validator starts. | fixed |
+| [1030](bug-1030-no-workers.md) | A validator that could check no block looked healthy. | fixed |
+| [1031](bug-1031-a-folder-that-hangs.md) | Blocks waited for the folder of compiled code. | fixed |
+| [1032](bug-1032-a-new-authority.md) | A running gateway never learned of a new authority. | fixed |
 | [1033](bug-1033-bundle-as-order.md) | A worker read a producer's bundle as its next order. | fixed |
-| [1140](bug-1140-unseal-drops-a-queue.md) | `change unseal` drops queued blocks. | **open** |
-| [1141](bug-1141-stale-terms.md) | A carry-over lifts a suspension. | **open** |
-| [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | **open** |
-| [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | **open** |
-| [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | **open** |
+| [1140](bug-1140-unseal-drops-a-queue.md) | `change unseal` drops queued blocks. | fixed |
+| [1141](bug-1141-stale-terms.md) | A carry-over lifts a suspension. | fixed |
+| [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | fixed |
+| [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | fixed |
+| [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | fixed |
 | [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **open** |
-| [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **open** |
+| [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **fixed in part** |
+| [1152](bug-1152-a-fetch-for-every-view.md) | A validator that returns opens a fetch for every view that it missed. | fixed |
 | [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
 | [1161](bug-1161-a-twins-children.md) | A twin's children were called orphans. | fixed |
 | [1162](bug-1162-sync-without-a-proof.md) | `sync` could not pass a block that the archive held without a proof. | fixed |
@@ -506,19 +518,35 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1170](bug-1170-an-import-gave-up.md) | An import gave up bundles that validators had. | fixed |
 | [1171](bug-1171-a-late-restore.md) | A late restore deleted queued blocks above the tip. | fixed |
 | [1172](bug-1172-a-cut-like-it.md) | `chain limits --from` exited with 0 although its order lost. | fixed |
+| [1173](bug-1173-join-after-an-install.md) | A `join` whose program was installed anew ended at a lapse. | fixed |
 | [1174](bug-1174-a-token-in-a-refused-folder.md) | A refused start wrote its token. | fixed |
 | [1175](bug-1175-an-import-lost-ancestors.md) | One damaged bundle made an import lose its ancestors. | fixed |
 | [1176](bug-1176-a-restore-overwrote-a-block.md) | Restoring a backup overwrote a sound queued block. | fixed |
 | [1177](bug-1177-a-restore-revived-a-token.md) | Restoring a backup brought back a replaced token. | fixed |
+| [1180](bug-1180-a-false-twin.md) | A dropped block's child was called final. | fixed |
+| [1181](bug-1181-an-import-kept-an-old-mailbox.md) | An import kept an older mailbox. | fixed |
+| [1182](bug-1182-a-gap-in-a-crossing-queue.md) | A damaged file in a backup lost the queue above it. | **fixed in part** |
+| [1183](bug-1183-an-import-skipped-letters.md) | An import skipped the letters of a chain called "import…". | fixed |
+| [1184](bug-1184-an-import-lost-twins.md) | An import lost the old ids of twins. | fixed |
+| [1185](bug-1185-a-move-in-a-private-mesh.md) | `lattice move` refused a move within a private mesh. | fixed |
+| [1186](bug-1186-left-behind-by-id.md) | Servers still call a block final that a carry-over left behind. | **open** |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | fixed |
 | [1221](bug-1221-output-over-a-key.md) | A command's output could replace a key or a ledger. | fixed |
 | [1222](bug-1222-letters-at-a-crossing.md) | A crossing deleted a final block whose letters were only in memory. | fixed |
 | [1223](bug-1223-stored-in-an-earlier-epoch.md) | A new disk did not take up what an earlier epoch had stored. | fixed |
 | [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
-| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | **open** |
+| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | fixed |
+| [1261](bug-1261-lists-that-were-cut.md) | A list of unrecorded chunks that was cut to its limit denied the stored blocks that it left out. | fixed |
+| [1280](bug-1280-limits-of-a-slowed-chain.md) | `chain limits` called a good order incomplete. | fixed |
+| [1281](bug-1281-a-discounted-time.md) | `chain check` gave a discounted time as the true one. | fixed |
+| [1300](bug-1300-unreachable-successor.md) | A change completed although clients could not reach the new validators. | fixed |
+| [1301](bug-1301-a-seal-drops-a-queue.md) | A seal dropped the queue of a gateway that still ran. | **fixed in part** |
+| [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | **fixed in part** |
+| [1321](bug-1321-too-little-link.md) | With a third of the link that the load needs, accepted blocks wait over 60 s. | **fixed in part** |
 | [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
 | [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **open** |
+| [1342](bug-1342-doubt-after-a-restart.md) | A short outage left a repeated post in doubt. | fixed |
 | [1360](bug-1360-outbox-order.md) | The outbox read its files in the order of blocks. | fixed |
 | [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
 | [1362](bug-1362-busy-partner.md) | A busy partner kept `receive` from taking the payments of others. | fixed |
