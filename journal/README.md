@@ -553,3 +553,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1363](bug-1363-half-proven-mail.md) | One lost message held back a block's letters to other chains. | fixed |
 | [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **open** |
 | [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | **open** |
+| [1410](bug-1410-an-orphan-revived.md) | A change of validators made an orphan's bundle final. | fixed |
+| [1411](bug-1411-a-live-backup.md) | A backup of a running gateway hid a block's letters. | **fixed in part** |
+| [1412](bug-1412-a-mailbox-denied.md) | An idle chain's mailbox is denied just after a change. | **open** |
+| [1413](bug-1413-an-idle-tip-denied.md) | A new disk denies an idle chain's newest block for a second. | **open** |

@@ -62,6 +62,10 @@ fn merge(paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
 
 fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
     let bytes = fs::read(from).map_err(at(from))?;
+    // The backup of a running gateway may lack letters for which this file vouches.
+    if from.ends_with("mail/whole") {
+        return Ok(());
+    }
     if from.ends_with(TWINS) {
         let read = |json: &[u8]| {
             serde_json::from_slice::<BTreeMap<BlockId, BlockId>>(json).unwrap_or_default()
@@ -107,10 +111,12 @@ fn a_backup_adds_what_is_lacking_and_replaces_nothing_sound() {
         (block(3), None, &*sound, Some(&*sound)),
         (block(4), None, "damaged", None),
         ("dead/imports".into(), None, "kept", Some("kept")), // Bug 1183.
+        ("mail/whole".into(), None, &*sound, None),          // Bug 1411.
         ("token".into(), Some("new"), "revoked", Some("new")),
     ];
     for folder in [data, &backup] {
         crate::Disk::open(folder, network.clone(), &chain(0)).unwrap();
+        fs::create_dir(folder.join("mail")).unwrap();
     }
     for (name, own, copy, _) in &table {
         own.iter().for_each(|own| fs::write(data.join(name), own).unwrap());

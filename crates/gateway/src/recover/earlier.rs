@@ -4,7 +4,10 @@
 //! cannot race a new block, and the gateway does not wait long for epochs that may be switched off.
 
 use crate::Gateway;
-use lattice_client::{Draft, Error, wire::ChainInfo};
+use lattice_client::{
+    Draft, Error,
+    wire::{ChainInfo, Stage},
+};
 use lattice_protocol::{Header, SignedHeader, Tip};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -59,7 +62,11 @@ impl Gateway {
             let has_parent = parent == tip.id
                 || self.ledger.borrow().queued(parent).is_some()
                 || twins.iter().any(|it| it.body.id() == parent);
-            if has_parent && let Ok(bundle) = self.client.bundle(id).await {
+            // One that was included has ended there, and its team may have sent its contents again.
+            if has_parent
+                && self.client.block(id).await.is_ok_and(|it| it.stage < Stage::Included)
+                && let Ok(bundle) = self.client.bundle(id).await
+            {
                 let draft = Draft { header, bundle, chain_updates: None, key: None };
                 let twin = crossing.sign_again(&self.key, draft).await;
                 if self.epoch.originals.lock().insert(twin.id(), id).is_none() {
