@@ -35,3 +35,5 @@ Holding a child back after four refusals, with the holders' rule, gave 100 s in 
 
 **The tests** are in `sim/late_scenarios`. `saved_blocks_end_within_a_minute_although_a_third_ignore_the_pace` must pass.
 `accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace` is expected to fail.
+
+On real processes, `scenarios/attacks/lax-backers.toml` passed once on five cores, with a longest wait of 13.5 s. It is too mild to show the bug.
