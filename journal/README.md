@@ -530,6 +530,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1184](bug-1184-an-import-lost-twins.md) | An import lost the old ids of twins. | fixed |
 | [1185](bug-1185-a-move-in-a-private-mesh.md) | `lattice move` refused a move within a private mesh. | fixed |
 | [1186](bug-1186-left-behind-by-id.md) | Servers still call a block final that a carry-over left behind. | **open** |
+| [1190](bug-1190-no-repeats-under-overload.md) | Validators that woke late never repeated a lost approval. | fixed |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | fixed |
 | [1221](bug-1221-output-over-a-key.md) | A command's output could replace a key or a ledger. | fixed |

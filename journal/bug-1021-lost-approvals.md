@@ -8,7 +8,7 @@ In a small network the first teams soon cover everybody, so no later team had a 
 **The fix.** Each team is told afresh, whoever its members are. A collector answers a repeated ticket with its call, so that covers lost calls too.
 A collector also submitted its certificate only once, although a full queue can drop an entry. It now makes it again every `silence_ms` until the block is approved.
 
-Repeating also under overload made `on_slower_machines_every_chain_is_served_in_time_and_is_free_soon_after` fail, so tickets' repeats wait until that has passed.
+Repeating also under overload made `on_slower_machines_every_chain_is_served_in_time_and_is_free_soon_after` fail, so tickets' repeats waited until that had passed. That was [bug 1190](bug-1190-no-repeats-under-overload.md).
 
 **The tests** are in `unseen_losses`. With a bare quorum up, they lose all messages of one kind for 23 s, with no connection seen to break. They do so for every kind, among 4 and among 16.
 Their first form failed for every kind, also with the fix, because it made a block by hand before it started the producer. `a_certificate_that_does_not_land_is_submitted_again` covers the certificate.

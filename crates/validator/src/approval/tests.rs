@@ -124,6 +124,22 @@ fn the_next_team_is_told_while_the_relay_chain_stands_still_unless_we_are_overlo
     }
 }
 
+/// Bug 1190.
+#[test]
+fn a_lasting_overload_makes_repeats_rare_but_does_not_end_them() {
+    let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
+    h.record(DRAWN.block(0).id, Verdict::Valid);
+    told(&mut h, &mut assignments);
+    for second in 1..=40 {
+        let now = h.ctx.now;
+        h.ctx.overload.on_sign(now);
+        h.pass(1000);
+        let is_due = second % 20 == 0;
+        let team = if is_due { sorted(&candidates(0)[..3]) } else { vec![] };
+        assert_eq!(told(&mut h, &mut assignments)[1], team, "after {second} s");
+    }
+}
+
 #[test]
 fn the_next_candidate_stands_in_for_a_collector_that_is_cut_off() {
     let (mut h, mut assignments) = (checker(0, bounds(0).0), Assignments::default());
