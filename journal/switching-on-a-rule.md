@@ -1,6 +1,6 @@
 # Switching on a new rule of the relay chain
 
-This is a design. None of it is built or measured.
+The genesis names the rules, and a change of the validators switches them. [The formats](../docs/formats.md#versions-of-the-genesis) list what version 3 changes.
 
 ## The problem
 
@@ -28,8 +28,14 @@ The last is the choice. [The formats](../docs/formats.md) already tie the protoc
 
 Gateways and verifiers must read version 3 before step 3, since they follow the link to the new genesis.
 
-## What must be tested
+## What building it added
 
-- The golden vectors of version 2 pass unchanged, and a mixed network with the programs of 17f47d9e plays both bugs without forking.
-- The tests that are now expected to fail pass under version 3, and keep their present results under version 2.
-- A change to version 3 with one old program among the validators either completes without it or lapses, and loses no block.
+- **A plan has the version of the genesis that it founds.** Otherwise a new program would make another genesis than an old one from the same ceremony. The same holds for a carry-over's signed file, which founds version 2 unless it names another.
+- **An old verifier keeps working with the genesis that it has,** since a link hides all that it need not read. Only a new genesis file is refused. We could have hidden the rules in the nonce and left `version` at 2, but an old validator would then join and fork.
+- **An epoch that is known only by a link** has the least version that it can have.
+- **Seeded tests keep version 2.** Every draw follows from the genesis hash, so another version would be another seed. The seeds that each commit draws play version 3, as do the state machine's tests and all real processes.
+
+## The tests
+
+The golden vectors of version 2 pass unchanged, and three new ones cross from 2 to 3.
+The case `upgrade` takes a network of 17f47d9e to version 3 with the same validators. A gateway of 17f47d9e waits through that change and loses none of its queue, and that release's `lattice verify` accepts a proof of the new epoch.

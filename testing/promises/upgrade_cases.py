@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,13 @@ def is_upgraded(server: Server) -> bool:
     return Path(f"/proc/{server.process.pid}/exe").samefile(LATTICE)
 
 
+def post(chain: Chain, body: bytes, query: str) -> tuple[str, bytes]:
+    """Gives the block's id and bundle."""
+    prepared = chain.insist("/prepare", body)
+    status = chain.insist(f"/blocks?parent={prepared.headers['lattice-parent']}{query}", prepared.body)
+    return status.json()["id"], prepared.body
+
+
 class Sender:
     """A chain with an archive. Each of its blocks sends the shop one message."""
 
@@ -51,9 +59,7 @@ class Sender:
 
     def send(self, query: str = "&wait=final") -> None:
         self.payloads.append(b"payment %d" % len(self.payloads))
-        prepared = self.chain.insist("/prepare", sending([("shop", self.payloads[-1])]))
-        status = self.chain.insist(f"/blocks?parent={prepared.headers['lattice-parent']}{query}", prepared.body)
-        self.bundles[status.json()["id"]] = prepared.body
+        self.bundles.update([post(self.chain, sending([("shop", self.payloads[-1])]), query)])
 
     def expect_all_at_the_validators(self) -> None:
         net = self.chain.net
@@ -76,8 +82,36 @@ def offences(net: Net, server: Server) -> Any:
     return until("it has the evidence", lambda: (it := net.ask(server, "/v1/offences"))["status"] == 200 and it["got"])
 
 
+def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
+    """The same validators change to version 3. One team has not upgraded yet, nor has a verifier."""
+    net.step("a change takes the genesis to version 3")
+    install(net, version_2.programs())
+    late = Chain(net, "late", "", "--burst", 1, every_ms=1000)
+    late.make(b"")
+    queued = [post(late, b"", "")[0] for _ in range(20)]
+    late.gateway.pause()
+    install(net, Path(LATTICE).parent)
+    for _ in range(12):
+        bank.send("")
+    third = list(change_validators(net, seats, list(seats), 3).values())
+    late.gateway.resume()
+    versions = [json.loads((it.home / "genesis.json").read_text())["version"] for it in (seats[0], third[0])]
+    assert versions == [2, 3] and offences(net, third[0])
+    bank.send()
+    bank.expect_all_at_the_gateway()
+    bank.expect_all_at_the_validators()
+    old = [version_2.programs() / "lattice", "verify", "--genesis", net.genesis, "proof.json"]
+    subprocess.run(old, cwd=net.folder, check=True, capture_output=True)
+
+    net.step("the gateway that was upgraded too late has kept its queue")
+    assert not is_upgraded(late.gateway) and list(late.gateway.data.glob("**/queue/*"))
+    restart(late.gateway)
+    for number, block in enumerate(queued, 2):
+        assert late.insist(f"/final/{number}?wait_ms=60000").json()["ruling"]["block"] == block
+
+
 def upgrade(net: Net) -> bool:
-    """Final and queued blocks, messages, an archive, ledgers, an offence and two epochs are all kept."""
+    """Final and queued blocks, messages, an archive, ledgers, an offence and three epochs are all kept."""
     install(net, version_2.programs())
     net.found({5: ["back-invalid"], 6: ["back-invalid"]})
     shop, idle, bank = Chain(net, "shop", "bank"), Chain(net, "idle", ""), Sender(net)
@@ -90,7 +124,8 @@ def upgrade(net: Net) -> bool:
     says(east, 0, *remit("bob.key", 250))
     says(west, 0, "receive")
     evidence = offences(net, net.v[0])
-    second = list(change_validators(net, dict(enumerate(net.honest)), [0, 1, 2, 3, 4, 7], 2).values())
+    seats = change_validators(net, dict(enumerate(net.honest)), [0, 1, 2, 3, 4, 7], 2)
+    second = list(seats.values())
     bank.send()
     says(east, 0, *remit("bob.key", 30))
     assert offences(net, second[0]) and not any(map(is_upgraded, net.v + net.gateways))
@@ -134,6 +169,13 @@ def upgrade(net: Net) -> bool:
     net.step("the validators have taken up the mailbox that version 2 left only in a bundle")
     kept = (idle.gateway.data / "mail/mailbox").read_bytes()
     assert all(server.whole() and any(mailbox in kept for mailbox in mailboxes(server)) for server in second)
+
+    rise(net, seats, bank)
+    until("it has come", lambda: shop.peer("bank")["ready"] == len(bank.payloads) - 1 - len(taken))
+    says(east, 0, *remit("bob.key", 1))
+    until("it has come", lambda: west.chain.peer("east")["ready"] == 1)
+    says(west, 0, "receive")
+    assert west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 285
 
     net.step("the archive answers without any validator")
     last = f"archive/final/0/{len(bank.bundles)}.json"

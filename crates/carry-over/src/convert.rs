@@ -9,7 +9,6 @@ use lattice_client::Draft;
 use lattice_protocol::{
     Allowance, CARRIED_EPOCH, Genesis, InheritedChain, Limits, Member, Opening, Part, Proof,
     Reservation, Rules, SignedHeader, SigningKey, Succession, Thresholds, Tip, ValidatorSet,
-    format,
 };
 use lattice_relay::usual_reservation;
 
@@ -69,7 +68,7 @@ pub fn chain(
 }
 
 /// The successor of `old`: the same keys, with the plan's settings and addresses.
-pub fn genesis(old: &ValidatorSet, plan: &Plan, opening: Opening) -> Genesis {
+pub fn genesis(old: &ValidatorSet, version: u8, plan: &Plan, opening: Opening) -> Genesis {
     let members = &old.genesis().validators;
     let moved = members.iter().zip(&plan.validators).map(|(member, place)| Member {
         address: place.address.clone(),
@@ -85,7 +84,7 @@ pub fn genesis(old: &ValidatorSet, plan: &Plan, opening: Opening) -> Genesis {
         records: Default::default(),
     };
     Genesis {
-        version: format::GENESIS.version,
+        version,
         params: plan.params.clone(),
         validators: moved.collect(),
         chains: Vec::new(),

@@ -19,6 +19,9 @@ use std::{collections::BTreeMap, sync::Arc};
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Contents {
+    /// That of the successor's genesis. A file that names none was signed for version 2.
+    #[serde(default = "unnamed_version")]
+    pub version: u8,
     pub plan: Plan,
     /// Each chain's terms before the seal.
     pub terms: BTreeMap<ChainName, Terms>,
@@ -28,6 +31,10 @@ pub struct Contents {
     pub offences: Vec<Value>,
     #[serde(with = "hex")]
     pub snapshot: Vec<u8>,
+}
+
+fn unnamed_version() -> u8 {
+    2
 }
 
 /// The contents of `carry-over.json`.
@@ -83,7 +90,7 @@ impl Contents {
             disabled: offenders(old, &snapshot, &self.offences)?,
             awaited: None,
         };
-        let new = ValidatorSet::new(convert::genesis(old, &self.plan, opening))?;
+        let new = ValidatorSet::new(convert::genesis(old, self.version, &self.plan, opening))?;
         State::genesis(&new).context("the chains do not fit the plan's settings")?;
         Ok(new)
     }

@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use lattice_protocol::{ChainName, SigningKey, ValidatorSet};
+use lattice_protocol::{ChainName, SigningKey, ValidatorSet, format};
 use std::{
     cell::RefCell,
     collections::BTreeMap,
@@ -200,7 +200,8 @@ impl Registrar {
             let offences = self.network.offences().await?;
             offenders(old, &snapshot, &offences).map(|_| offences)
         });
-        Ok(Contents { plan, terms, proofs, offences: offences.await?, snapshot: bytes })
+        let version = format::GENESIS.version;
+        Ok(Contents { version, plan, terms, proofs, offences: offences.await?, snapshot: bytes })
     }
 
     async fn sealed_snapshot(&self, data: &Path) -> Result<(Snapshot, Vec<u8>)> {

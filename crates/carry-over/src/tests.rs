@@ -20,6 +20,7 @@ fn golden(name: &str) -> PathBuf {
 fn sealed() -> (Arc<ValidatorSet>, Contents) {
     let old = ValidatorSet::from_json(&std::fs::read(golden("genesis.json")).unwrap()).unwrap();
     let contents = Contents {
+        version: lattice_protocol::format::GENESIS.version,
         plan: Plan::proposed(old.genesis()),
         terms: read_json(&golden("terms.json")).unwrap(),
         proofs: read_json(&golden("proofs.json")).unwrap(),
@@ -162,4 +163,15 @@ fn queued_blocks_are_signed_again_and_extend_the_inherited_tip() {
     assert!(
         seventh.bundle == "bundle 7" && lattice_client::describes(&new, header, &seventh.bundle)
     );
+}
+
+#[test]
+fn a_file_that_was_signed_for_version_2_still_founds_that_genesis() {
+    let (old, contents) = sealed();
+    assert_eq!(contents.successor(&old).unwrap().genesis().version, 3);
+    let package = Contents { version: 2, ..contents }.sign(&old, &registrar()).unwrap();
+    let mut file = serde_json::to_value(package).unwrap();
+    file["contents"].as_object_mut().unwrap().remove("version");
+    let package: crate::Package = serde_json::from_value(file).unwrap();
+    assert_eq!(package.successor(&old).unwrap().genesis().version, 2);
 }

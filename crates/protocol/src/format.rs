@@ -6,14 +6,16 @@
 use serde::Deserialize;
 
 /// The protocol itself: ids, signed statements, the state and its rules. The genesis hash covers
-/// it, and every signature covers the genesis hash.
-pub const GENESIS: Format = Format::new("genesis", 2);
+/// it, and every signature covers the genesis hash. Each network keeps the rules of its own version.
+pub const GENESIS: Format = Format::new("genesis", 3).reading_from(2);
 /// The proofs of its networks still verify. Nothing else of this software runs with one.
 pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
 pub const PROOF: Format = Format::new("proof", 1);
 pub const KEY_FILE: Format = Format::new("key file", 1);
-/// Cards and plans. Every letter is signed for a plan, and so for its version.
+/// Its cards.
 pub const CEREMONY: Format = Format::new("ceremony", 2);
+/// A plan has the version of the genesis that it founds. Every letter is signed for a plan.
+pub const PLAN: Format = Format { name: "plan", ..GENESIS };
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 3);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 3);
@@ -28,18 +30,20 @@ pub const RECORDS: Format = Format::new("store of records", 1);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
 pub const RULINGS: Format = Format::new("archive of rulings", 4);
 
-/// A format, and the only version of it that this software reads and writes.
+/// A format, and the version of it that this software writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {
     pub name: &'static str,
     pub version: u8,
+    /// The lowest that it reads.
+    pub oldest: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the {} has format version {found}, and this software reads only version {}; \
+    "the {} has format version {found}, and this software reads only {}; \
      if it is the right file, use a release of that version",
-    format.name, format.version
+    format.name, format.readable()
 )]
 pub struct UnknownVersion {
     pub format: Format,
@@ -48,12 +52,24 @@ pub struct UnknownVersion {
 
 impl Format {
     const fn new(name: &'static str, version: u8) -> Self {
-        Self { name, version }
+        Self { name, version, oldest: version }
+    }
+
+    const fn reading_from(self, oldest: u8) -> Self {
+        Self { oldest, ..self }
+    }
+
+    fn readable(self) -> String {
+        match self {
+            Self { oldest, version, .. } if oldest == version => format!("version {version}"),
+            Self { oldest, version, .. } => format!("versions {oldest} to {version}"),
+        }
     }
 
     pub fn check(self, found: impl Into<u64>) -> Result<(), UnknownVersion> {
         let found = found.into();
-        (found == u64::from(self.version))
+        (u64::from(self.oldest)..=self.version.into())
+            .contains(&found)
             .then_some(())
             .ok_or(UnknownVersion { format: self, found })
     }

@@ -160,7 +160,7 @@ impl ValidatorSet {
             let format =
                 if self.lineage.is_carried { format::FIRST_GENESIS } else { format::GENESIS };
             self.relative(
-                (own.predecessor, format.version),
+                (own.predecessor, format.oldest),
                 &keys,
                 predecessor_apis,
                 earlier.to_vec(),
@@ -282,7 +282,8 @@ impl ValidatorSet {
                 && keys == self.genesis().keys() => {}
             None => return Err(ProofError::OtherGenesis),
         }
-        self.relative((hash, format::GENESIS.version), &keys, &[], vec![link.clone()])
+        let version = self.genesis().version.max(format::GENESIS.oldest);
+        self.relative((hash, version), &keys, &[], vec![link.clone()])
             .ok_or(ProofError::OtherGenesis)
     }
 

@@ -4,9 +4,9 @@ use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
     Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote, AvailabilityVotes,
     Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
-    ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Head, Header, KeySigned,
-    Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness, Places, Proof,
-    Registration, RelayHeader, Reservation, Rules, SavedCertificate, Seed, Serial, Signed,
+    ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Genesis, Head, Header,
+    KeySigned, Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness, Places,
+    Proof, Registration, RelayHeader, Reservation, Rules, SavedCertificate, Seed, Serial, Signed,
     SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip, ValidatorIndex,
     ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as,
 };
@@ -40,9 +40,32 @@ pub struct Net {
 impl Net {
     /// A network at height 1, with everyone's first commitment on the relay chain.
     pub fn new(validators: ValidatorIndex, chains: usize) -> Self {
-        let mut net = Self::at_genesis(validators, chains, Params::with_block_time(250));
-        net.step(&net.commitments_due());
-        net
+        Self::at_genesis(validators, chains, Params::with_block_time(250)).started()
+    }
+
+    /// The same, with this version of the genesis.
+    pub fn of_version(version: u8, validators: ValidatorIndex, chains: usize) -> Self {
+        let net = Self::at_genesis(validators, chains, Params::with_block_time(250));
+        net.refounded(|genesis| genesis.version = version).started()
+    }
+
+    fn started(mut self) -> Self {
+        self.step(&self.commitments_due());
+        self
+    }
+
+    /// The same keys, at height 0 of a changed genesis.
+    pub fn refounded(self, change: impl FnOnce(&mut Genesis)) -> Self {
+        let mut genesis = self.validator_set.genesis().clone();
+        change(&mut genesis);
+        let validator_set = ValidatorSet::new(genesis).expect("a sound genesis");
+        let tickets = |(v, keys)| Tickets::new(validator_set.clone(), keys, v);
+        Self {
+            tickets: (0..).zip(self.keys.iter()).map(tickets).collect(),
+            state: State::genesis(&validator_set).expect("toy chains"),
+            validator_set,
+            ..self
+        }
     }
 
     /// Each chain has the credit to fill its window, whatever `params` say.
@@ -87,8 +110,8 @@ impl Net {
     /// As [`Self::new`], for a successor whose one chain has `tip` final blocks. It comes with its
     /// predecessor, whose genesis has this `version`.
     pub fn carried(version: u8, tip: u64) -> (Self, Arc<ValidatorSet>) {
-        use lattice_protocol::{Genesis, InheritedChain, Opening, Succession};
-        let mut net = Self::at_genesis(4, 1, Params::with_block_time(250));
+        use lattice_protocol::{InheritedChain, Opening, Succession};
+        let net = Self::at_genesis(4, 1, Params::with_block_time(250));
         let mut genesis = net.validator_set.genesis().clone();
         let first = ValidatorSet::new(Genesis { version, ..genesis.clone() }).expect("a version");
         let own = genesis.chains.remove(0);
@@ -117,12 +140,7 @@ impl Net {
             opening,
             records: Default::default(),
         });
-        net.validator_set = ValidatorSet::new(genesis).expect("a successor");
-        net.state = State::genesis(&net.validator_set).expect("a toy chain");
-        let tickets = |(v, keys)| Tickets::new(net.validator_set.clone(), keys, v);
-        net.tickets = (0..).zip(net.keys.iter()).map(tickets).collect();
-        net.step(&net.commitments_due());
-        (net, first)
+        (net.refounded(|it| *it = genesis).started(), first)
     }
 
     pub fn everyone(&self) -> std::ops::Range<ValidatorIndex> {

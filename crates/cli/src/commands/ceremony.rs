@@ -10,7 +10,7 @@ use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
     keyfile, logs, read_genesis,
 };
-use lattice_protocol::{Digest, Machines, Params, PublicKey, Seed, ValidatorKeys};
+use lattice_protocol::{Digest, Machines, Params, PublicKey, Seed, ValidatorKeys, format};
 use serde_json::{Value, json};
 use std::{
     path::{Path, PathBuf},
@@ -117,6 +117,12 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     if let Some(first) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
         let runtime = tokio::runtime::Runtime::new()?;
         let old = runtime.block_on(follows::locate(Client::new(first.clone())))?;
+        if !old.has_version(format::PLAN.version) {
+            eprintln!(
+                "the genesis rises to version {}, so upgrade every validator and gateway first",
+                format::PLAN.version
+            );
+        }
         params = gather.given.over(old.params(), &params)?;
         registrar = registrar.or(Some(old.genesis().registrar));
         following = Some(runtime.block_on(gather.follows.seat(&old, &mut cards))?);
@@ -146,7 +152,7 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
 
 fn read_card(path: &Path) -> anyhow::Result<Card> {
     let json = files::read_text(path)?;
-    lattice_protocol::format::CEREMONY.check_json(json.as_bytes())?;
+    format::CEREMONY.check_json(json.as_bytes())?;
     let card: Card = serde_json::from_str(&json).map_err(|why| anyhow!(printable(why)))?;
     let advice = "its owner can print another with `lattice keygen --show`";
     ensure!(card.is_intact(), "it was changed after it was signed; {advice}");
@@ -179,6 +185,7 @@ fn show_settings(path: &str, value: &Value) {
 
 fn show(plan: &Plan) {
     println!("{:<22}{}", "--registrar", plan.registrar());
+    println!("{:<22}{}", "version", plan.version());
     let mut settings = json!(plan.params());
     let cores = plan.params().machines.workers.saturating_add(Machines::SPARE_CORES);
     settings["machines"]["workers"] = cores.into();

@@ -14,7 +14,7 @@ use commonware_cryptography::{
 };
 use commonware_parallel::Sequential;
 use commonware_utils::{N3f1, Participant, ordered::Set};
-use lattice_protocol::{BlsKey, Genesis, ValidatorIndex, decode, encode, format};
+use lattice_protocol::{BlsKey, Genesis, ValidatorIndex, decode, encode};
 use std::collections::BTreeMap;
 
 type Logs = dkg::Logs<MinSig, PublicKey, N3f1>;
@@ -47,7 +47,7 @@ impl Outcome {
             Some(card.member(key(&sharing.partial_public(Participant::new(index)).ok()?)))
         };
         let genesis = Genesis {
-            version: format::GENESIS.version,
+            version: plan.version(),
             nonce: plan.fingerprint(),
             params: plan.params().clone(),
             registrar: plan.registrar(),

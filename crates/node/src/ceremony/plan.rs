@@ -50,7 +50,7 @@ impl Plan {
         follows: Option<Following>,
     ) -> Result<Self, Error> {
         cards.sort_by_key(|card| card.identity);
-        let version = format::CEREMONY.version;
+        let version = format::PLAN.version;
         Self::checked(Terms {
             version,
             nonce: Digest(rand::random()),
@@ -84,7 +84,7 @@ impl Plan {
     pub fn load(shared: &Path, fingerprint: Digest) -> Result<Self, Error> {
         let json = folder::read(&shared.join(fingerprint.to_string()).join("plan.json")).ok();
         let json = json.and_then(|bytes| files::text(&bytes).ok()).unwrap_or_default();
-        format::CEREMONY.check_json(json.as_bytes())?;
+        format::PLAN.check_json(json.as_bytes())?;
         let terms = serde_json::from_str::<Terms>(&json).ok();
         let terms = terms.filter(|terms| Digest::of("plan", terms) == fingerprint);
         Self::checked(terms.ok_or(Error::NoPlan(fingerprint))?)
@@ -108,6 +108,11 @@ impl Plan {
 
     pub fn follows(&self) -> Option<&Following> {
         self.terms.follows.as_ref()
+    }
+
+    /// That of the genesis. A plan of an earlier release founds what that release would.
+    pub fn version(&self) -> u8 {
+        self.terms.version
     }
 
     pub fn params(&self) -> &Params {

@@ -52,17 +52,22 @@ impl Epoch {
             machines: Machines { workers: 14, link_mbit: 1000, blocks_per_s: 100 },
         };
         let founded = deal(rng, size, params, chains, |_| Default::default());
-        Self::new(founded.genesis.to_json(), founded.validators)
+        Self::new(Genesis { version: 2, ..founded.genesis }.to_json(), founded.validators)
     }
 
     /// The next epoch, for which this one has closed.
     pub fn next(&self, leaving: usize, coming: usize) -> Self {
+        self.next_of_version(self.set.genesis().version, leaving, coming)
+    }
+
+    pub fn next_of_version(&self, version: u8, leaving: usize, coming: usize) -> Self {
         let rng = &mut ChaCha20Rng::from_seed(self.set.hash().0);
         let staying = (0..).zip(&self.keys).map(|(was, keys)| (keys.seed.clone(), Some(was)));
         let new = (0..coming).map(|_| (Seed::random(rng), None));
         let (seats, params) =
             (staying.skip(leaving).chain(new).collect(), self.set.params().clone());
         let mut founded = deal_charter(rng, &self.set, seats, params, |_| Default::default());
+        founded.genesis.version = version;
         let awaited = Some(Awaited {
             records: hash("records"),
             disabled: Signers::from_iter([0]),

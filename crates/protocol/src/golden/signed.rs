@@ -22,6 +22,16 @@ pub fn add(vectors: &mut Vectors) {
     unsound_geneses(vectors, &Epoch::first(4, Vec::new()));
     changes(vectors, &first);
     first_release(vectors, &Epoch::first(5, vec![chain]));
+    version_3(vectors, &first);
+}
+
+fn version_3(vectors: &mut Vectors, first: &Epoch) {
+    let risen = first.next_of_version(3, 0, 0);
+    vectors.genesis("risen", &risen.file);
+    vectors.proof("risen", &risen.proof());
+    vectors.valid("from version 2 to version 3", ["first", "risen"]);
+    vectors.valid("from version 3 to version 2", ["risen", "plain"]);
+    vectors.valid("within version 3", ["risen", "risen"]);
 }
 
 fn one_epoch(vectors: &mut Vectors, first: &Epoch) {

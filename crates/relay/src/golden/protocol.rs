@@ -96,7 +96,7 @@ fn ticks(golden: &mut Golden, net: &mut Net) {
 #[test]
 fn ids_statements_roots_and_proofs_are_as_pinned() {
     let mut golden = Golden::default();
-    let mut net = Net::at_genesis(VALIDATORS, 1, Default::default());
+    let mut net = Net::at_genesis(VALIDATORS, 1, Default::default()).refounded(|it| it.version = 2);
     golden.text("genesis hash", net.validator_set.hash());
     golden.bytes("genesis JSON", net.validator_set.genesis().to_json().as_bytes());
     golden.value("member", &net.validator_set.genesis().validators[0]);

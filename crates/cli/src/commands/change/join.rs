@@ -77,6 +77,10 @@ impl Join {
             "that plan follows genesis {}, and not your validator's with its keys",
             follows.predecessor
         );
+        ensure!(
+            old.iter().all(|old| plan.version() >= old.genesis().version),
+            "that plan would lower the version of the genesis; make another with this release"
+        );
         let former_key = former.as_ref().map(|config| config.keys.clone());
         let key = self.key.clone().or(former_key.clone()).context("a key is needed")?;
         let (seed, passphrase) = secrets::unlock_seed(&key)?;
