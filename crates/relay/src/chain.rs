@@ -136,6 +136,10 @@ impl Chain {
         self.former_producers.contains(key)
     }
 
+    pub fn has_former_producers(&self) -> bool {
+        !self.former_producers.is_empty()
+    }
+
     pub(crate) fn set_producers(&mut self, producers: &[PublicKey]) {
         let former = &mut self.former_producers;
         former.append(&mut self.producers);

@@ -93,6 +93,10 @@ impl Holder {
         backers.truncate(MOST_BACKERS);
         backers.retain(|&backer| ctx.thresholds().contains(backer));
         backers.push(from);
+        let has_new_signer = Self::has_new_signer(ctx, &header.body);
+        if has_new_signer {
+            self.signed.remove(&(block, tick));
+        }
         if !self.still_to_sign(ctx, from, (block, tick), &backers) {
             return None;
         }
@@ -104,7 +108,7 @@ impl Holder {
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if let Some(until) = self.free_until(ctx, &block, tick) {
+        if !has_new_signer && let Some(until) = self.free_until(ctx, &block, tick) {
             self.sign_again(ctx, from, (block, tick), until, &backers);
             return None;
         }
@@ -207,6 +211,16 @@ impl Holder {
             return true;
         }
         false
+    }
+
+    /// Whether a held chunk may have only a retired key's signature. No gateway would take it up from our list.
+    fn has_new_signer(ctx: &Context, header: &Header) -> bool {
+        let listed = || ctx.disk.chunks.headers.signer_of(header);
+        ctx.state.chain(&header.chain).is_some_and(|chain| {
+            chain.has_former_producers()
+                && header.number > chain.included.number
+                && !listed().is_some_and(|key| chain.producers.contains(&key))
+        })
     }
 
     /// Laxer than a backer's test, because this validator's state may be a little behind or ahead.

@@ -105,9 +105,12 @@ impl Chunks {
         let turn = self.turn(block);
         let _turn = turn.lock().await;
         self.note_held(&header);
-        if let Some(held) = self.confirm(block, tick).await? {
-            return Ok(held);
+        // A restart must list the newer of two signatures.
+        let is_here = self.read(&block).await.is_some_and(|old| old.header.key == header.key);
+        if is_here && self.extend(block, tick).await? {
+            return Ok(Held(block));
         }
+        let tick = tick.max(self.index.kept_until(&block).unwrap_or(0));
         let tick = tick.max(self.index.lost_until(&block).unwrap_or(0));
         let stored = Stored { header, chunk: chunk.into_inner(), stored_ms };
         self.store.put(block.0, encode(&stored).into(), tick).await?;

@@ -15,7 +15,7 @@ use crate::{
     disk::chunks::{Chunks, Stored},
     wire::Query,
 };
-use lattice_protocol::{BlockId, ChainName, Header, SignedHeader, WINDOW};
+use lattice_protocol::{BlockId, ChainName, Header, PublicKey, SignedHeader, WINDOW};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -43,6 +43,10 @@ pub(crate) struct HeldHeaders {
 }
 
 impl HeldHeaders {
+    pub(crate) fn signer_of(&self, header: &Header) -> Option<PublicKey> {
+        Some(self.by_chain.lock().get(&header.chain)?.get(&(header.number, header.id()))?.key)
+    }
+
     pub(crate) fn has_child_of(&self, parent: &Header) -> bool {
         let (tip, by_chain) = (parent.tip(), self.by_chain.lock());
         let later = by_chain.get(&parent.chain).map(|list| past(list, (tip.number, LAST_ID)));
