@@ -5,6 +5,7 @@ use lattice_protocol::ChainName;
 use std::{
     env::VarError,
     net::SocketAddr,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 use tokio::net::TcpListener;
@@ -66,7 +67,7 @@ const MOST_THREADS: usize = 4;
 
 fn token(args: &Args) -> anyhow::Result<Option<String>> {
     let token = match (&args.token_file, std::env::var("LATTICE_GATEWAY_TOKEN")) {
-        (Some(path), _) => network::read_text(path)?,
+        (Some(path), _) => read_token(path)?,
         (None, Err(VarError::NotPresent)) if args.no_token => return Ok(None),
         (None, Err(VarError::NotPresent)) => own_token(&args.data)?,
         (None, given) => given.ok().context("LATTICE_GATEWAY_TOKEN is not text")?,
@@ -84,7 +85,18 @@ fn own_token(data: &Path) -> anyhow::Result<String> {
             .and_then(|()| lattice_files::create(&path, token.as_bytes(), lattice_files::PRIVATE))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    network::read_text(&path)
+    read_token(&path)
+}
+
+/// Whoever has the token can have blocks signed. Its group may, since a producer may run as another user.
+fn read_token(path: &Path) -> anyhow::Result<String> {
+    let (token, name) = (network::read_text(path)?, path.display());
+    let mode = path.metadata()?.permissions().mode() & 0o777;
+    ensure!(
+        mode & 0o006 == 0,
+        "others can use the token file {name} (mode {mode:o}); run `chmod o= {name}`"
+    );
+    Ok(token)
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -44,11 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          of the validators"
     );
     let client = config.client(identity.validator_set.clone());
-    let members = &identity.validator_set.genesis().validators;
-    let mesh = Reach::new(members.iter().map(|it| it.address.clone()));
     ensure!(
-        client.may_follow(&wish.api)
-            && Address::new(wish.address.clone()).ip().is_none_or(|ip| mesh.has(ip)),
+        is_followed(&client, &wish),
         "nobody would follow a move to an address that is more local than this network's; that \
          takes a change of the validators"
     );
@@ -58,6 +55,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tokio::runtime::Runtime::new()?.block_on(filing)?;
     println!("validator {validator} is now called at {address} and {api}");
     Ok(())
+}
+
+/// Clients judge a URL by the other URLs, and validators an address by the other addresses.
+fn is_followed(client: &Client, wish: &Location) -> bool {
+    let members = &client.validator_set().genesis().validators;
+    let mesh = Reach::new(members.iter().map(|it| it.address.clone()));
+    client.may_follow(&wish.api)
+        && Address::new(wish.address.clone()).ip().is_none_or(|ip| mesh.has(ip))
 }
 
 /// Goes on, through any outage, until a third and one show the location.
@@ -86,4 +91,21 @@ async fn file(
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+/// Bug 1185. Nothing is sent to these addresses.
+#[cfg(test)]
+#[test]
+fn a_private_mesh_with_public_apis_allows_a_move_within_the_mesh() {
+    use lattice_protocol::{Params, ValidatorSet, deal};
+    use rand::{SeedableRng, rngs::StdRng};
+    let place = |at| (format!("10.0.0.{}:7400", at + 1), format!("http://11.0.0.{}:7480", at + 1));
+    let founded = deal(&mut StdRng::seed_from_u64(0), 4, Params::default(), Vec::new(), place);
+    let client = Client::new(ValidatorSet::new(founded.genesis).unwrap());
+    let allows = |address: &str, api: &str| {
+        let (address, api) = (format!("{address}:7400"), format!("http://{api}:7480"));
+        is_followed(&client, &Location { validator: 0, number: 1, address, api })
+    };
+    assert!(allows("10.0.1.1", "11.0.1.1"));
+    assert!(!allows("127.0.0.1", "11.0.1.1") && !allows("10.0.1.1", "10.0.1.1"));
 }

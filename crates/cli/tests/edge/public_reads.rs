@@ -18,7 +18,7 @@ fn labels(request: RequestBuilder) -> (u16, bool, String) {
 #[test]
 fn other_origins_may_read_but_not_post_and_caches_keep_only_what_cannot_change() {
     let (network, address) = (Network::found(), free_address());
-    std::fs::write(network.dir.path().join("token"), "secret").unwrap();
+    lattice_files::create(&network.dir.path().join("token"), b"secret", 0o640).unwrap();
     let _running = (network.start_all(), gateway(&network, address, &["--token-file=token"]));
     let (http, blocks) = (http(), format!("http://{address}/v1/chains/toy/blocks?wait=final"));
     let ready =

@@ -43,3 +43,21 @@ fn a_refused_folder_gets_no_token() {
     assert!(!gateway_command(&network, free_address(), &[]).status().unwrap().success());
     assert_eq!(std::fs::read_dir(data).unwrap().count(), 1);
 }
+
+/// Bug 1628.
+#[test]
+fn a_token_file_that_anybody_can_read_is_refused() {
+    let network = Network::found();
+    for (name, options) in [("token", &["--token-file=token"][..]), ("gateway/token", &[])] {
+        let path = network.dir.path().join(name);
+        lattice_files::create(&path, b"secret", lattice_files::PUBLIC).unwrap();
+        // The port is taken, so the gateway ends in any case.
+        let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let output = gateway_command(&network, taken.local_addr().unwrap(), options)
+            .stderr(std::process::Stdio::piped())
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("others can use the token"), "{said}");
+    }
+}
