@@ -4,7 +4,8 @@
 
 **The cause.** A post that was turned away was compared only with the queue, which a final block has left.
 
-**The fix.** It is also compared with the final children that the ledger has proofs of. If its parent may lie below the final tip, and the child is not known, the answer is 500. Nothing else was tried. A gateway on an empty disk that has not learned its tip still answers 503.
+**The fix.** It is also compared with the final children that the ledger has proofs of. If its parent may lie below the final tip, and the child is not known, the answer is 500. Nothing else was tried. A gateway on an empty disk that has not learned its tip also answers 500 (`an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken`).
+An old disk looks like an intact one, so a post on its newest block still gets 503. Otherwise every post in an outage would get 500.
 
 **The cost.** Some posts that were not taken get 500. Both answers ask for a repeat.
 

@@ -23,4 +23,4 @@ A backer's `busy` no longer replaces its `too-slow` or its fault in `waiting_for
 The gateway's tests are `a_block_that_its_backers_find_too_slow_is_dropped_and_frees_its_parent` and `a_burst_that_failed_runs_have_used_up_does_not_hide_them`.
 
 **The cost.** A block just over its limit is dropped, where a later try or a faster group might have passed it. A cut of fuel frees no capacity until `--cpu-ms` is given.
-A gateway that restarts before the block has been replaced [takes it up again](bug-13-gateway-lost-disk.md), since its disk may be old, and drops it again with whatever was posted on top meanwhile.
+A gateway that restarts before the block has been replaced [takes it up again](bug-13-gateway-lost-disk.md), since its disk may be old, and posts [wait until it is dropped again](bug-1626-a-slow-block-after-a-restart.md).

@@ -8,6 +8,6 @@
 
 **The fix** is `gateway/src/recover/earlier.rs`. A start also asks each earlier epoch that still serves. It fetches the blocks that lead to the final tip and that its ledger does not know, and makes their twins. These then count as held, so they are run and queued before anything new is signed. A parent that became final as a twin is found by its bundle.
 
-**The options.** To wait for an earlier epoch's quorum without a limit would stop every gateway for two days once that epoch is switched off early. An old block cannot race a new one, since only its twin can be included, and it was never called saved. So the lists get 3 s, and the bundles 15 s. After that the blocks must be posted again, as before.
+**The options.** To wait for an earlier epoch's quorum without a limit would stop every gateway for two days once that epoch is switched off early. An old block cannot race a new one, since only its twin can be included, and it was never called saved. So the lists get 3 s, and the bundles 15 s. [Bug 1627](bug-1627-a-slow-earlier-epoch.md) changed both limits.
 
 **What it cost.** For two days after a change, each start and each crossing asks the old validators for one list each. If they are silent, it takes up to 3 s longer.

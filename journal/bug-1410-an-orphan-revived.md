@@ -6,4 +6,4 @@
 
 **The cause.** The fix of 1223 took up all that the earlier epoch held, also blocks that had ended there.
 
-**The fix.** It takes only those that were never included, which costs one question for each. No test of CI has it yet.
+**The fix.** It takes only those that were never included, which costs one question for each. The same goes for a parent, which otherwise passes for the twin of its repeat. The case `ended_before_a_change` has a lapsed block and its child.

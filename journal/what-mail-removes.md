@@ -10,7 +10,7 @@ Bugs 1002 and 1011 each destroyed a last copy, so we read every such place. Each
 | `mail/in/SENDER.anchor` | A new proof comes, or all is taken. | It has no message. |
 | `mail/out/N` | It is filed again, or has arrived. | Other receivers' letters stay in it. It goes once each receiver's final mailbox counts its messages. |
 | `mail/unproven/N-ID` | The tip has decided. | Its letters are in `out`, or the final log does not have them. |
-| `mail/whole`, `mail/tallies` | They rise. | An old or lost one only claims less. |
+| `mail/tallies` | They rise. | An old or lost one only claims less. |
 | Unfinished files in `mail` | A start. | Their sources go only after the rename. |
 | The ledger | A block is final. | That block, or those alike, are in `.final` first. |
 | `LEDGER.*.block` | It is made again, or the ledger has passed it. | Its name tells it from any other payment, and the ledger is synced first. |

@@ -17,8 +17,7 @@ from clients import listen
 from net import Net, Server, at_once, rules  # type: ignore[attr-defined]  # One is testing/outside's.
 
 RULES = "played alive bytes kept history valid no fresh vouched certain minute pending spared events errors included"
-AHEAD = 80  # A gateway takes 78 of these chains' blocks.
-WINDOW = 30  # Those behind it are more than the chain has reserved, so their minute begins when they enter it.
+AHEAD = 80  # More than a gateway takes.
 
 
 class Team:
@@ -40,6 +39,7 @@ class Team:
                 self.starts_again, self.ids = False, [rules.ZERO] * self.final + [self.tip]
             if len(self.ids) > self.due and self.due < min(self.most, self.final + AHEAD):
                 self.due += 1
+                self.net.add("due", chain=self.chain, work=self.due)
             if (number := len(self.ids)) <= self.due:
                 recipe, parent = rules.recipe(random.Random(f"{self.chain} {number}"), 3000, most_work=5), self.ids[-1]
                 notes = dict(chain=self.chain, work=number, recipe=recipe, parent=parent)
@@ -52,13 +52,9 @@ class Team:
                     sleep(0.3)
 
     def follow(self) -> None:
-        owed = 0
         while not self.net.over.wait(0.4):
             if (answer := self.net.ask(self.gateway, f"/v1/chains/{self.chain}", timeout=5))["status"] == 200:
                 tip = answer["got"]["final"]
-                while owed < min(self.due, tip["number"] + WINDOW):
-                    owed += 1
-                    self.net.add("due", chain=self.chain, work=owed)
                 for number in range(self.final + 1, tip["number"] + 1):
                     self.net.add("done", chain=self.chain, work=number)
                 self.final, self.tip = tip["number"], tip["id"]

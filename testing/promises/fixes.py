@@ -851,9 +851,9 @@ def crowds(net):
         gateway.start(), sleep(8), gateway.kill(), gateway.copy_disk()
         gateway.command = [part.replace(f"/{old}.key", f"/{key}.key") for part in gateway.command]
         gateway.start()
-        until_taken(recipe, "&wait=saved")  # Holders list the retired key, so only its inclusion keeps its place.
-        each(Server.kill, v + [gateway]), bring_back(v), gateway.roll_back()
-        return True
+        if is_open := save(recipe):
+            gateway.roll_back()
+        return is_open
 
     for harm in (among_failures, once_dropped) * 2:
         net.step(harm.__name__)

@@ -1,6 +1,7 @@
 """Cases on a gateway's files of mail, and on imports. cases.py runs them."""
 
 import shutil
+from time import sleep
 from typing import Any
 
 from acts import bring_back, each
@@ -36,6 +37,12 @@ def lose_mailboxes(net: Net) -> None:
     for server in net.v:
         shutil.rmtree(server.data / "mailboxes", ignore_errors=True)
     each(Server.resume, net.v)
+
+
+def give_archive(gateway: Server) -> None:
+    gateway.kill()
+    gateway.command += ["--archive", str(gateway.home / "archive")]
+    bring_back([gateway])
 
 
 def after_a_drop(net: Net, dropped: list[bytes], final: list[bytes]) -> list[bytes]:
@@ -93,10 +100,79 @@ def damaged_mail(net: Net) -> bool:
     begin(net)
     bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
     last = bank.make(paying(0))
-    until("it is filed", (bank.gateway.data / "mail/whole").exists)
+    until("it is filed", (bank.gateway.data / "mail/mailboxes/1").exists)
     bank.gateway.damage("flip", "mail/out/1")
     outlast(net, last)
     return hand_over(bank, shop, 0) == PAYMENTS[:1]
+
+
+def vanished_mail(net: Net) -> bool:
+    """A file of sent letters is gone after a restart, and nobody asks for it within its day (P113; bug 1411)."""
+    begin(net, 30)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    *_, last = [bank.make(body) for body in (paying(0), paying(1), paying(2), b"nothing")]
+    sleep(3)  # The gateway has looked at every block by then.
+    bank.gateway.lose("mail/out/2")
+    bring_back([bank.gateway])
+    outlast(net, last)
+    return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
+
+
+def archived_mail(net: Net) -> bool:
+    """After their day, an untaken message is left only in the sender's archive (P113; bug 1621)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    give_archive(bank.gateway)
+    for body in (paying(0), paying(1), b"nothing"):
+        bank.make(body)
+    wait_until_gone(net, "/v1/chains/bank/final/2")
+    bank.gateway.wipe()
+    bring_back([bank.gateway])
+    until("its letters are back", lambda: len(list(bank.gateway.data.glob("mail/out/?"))) == 2, 30)
+    return hand_over(bank, shop, 0) == PAYMENTS[:2] and is_sound(net)
+
+
+def imported_mailbox(net: Net) -> bool:
+    """Only a backup of the folder `mail` has the chain's newest mailbox (P301; bug 1181)."""
+    begin(net)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    data = bank.gateway.data
+    bank.make(paying(0))
+    until("it is filed", (data / "mail/mailboxes/1").exists)
+    bank.gateway.copy_disk()
+    outlast(net, bank.make(paying(1)))
+    bank.gateway.kill()
+    shutil.copytree(data / "mail", bank.gateway.home / "copy/import/mail")
+    lose_mailboxes(net)
+    bank.gateway.roll_back()
+    bring_back([bank.gateway])
+    bank.make(paying(2))
+    return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
+
+
+def longer_letter(net: Net) -> bool:
+    """A backup has a longer letter under the same name, and a repeated import mends a file (bugs 1624, 1625)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    gateway = shop.gateway
+    bank.make(paying(0))
+    short = bank.insist("/outbox/shop?after=0").body
+    bank.make(paying(1))
+    assert hand_over(bank, shop, 0) == PAYMENTS[:2]
+    gateway.copy_disk()
+    gateway.damage("flip", "mail/in/*")
+    hand_over(bank, shop, 0)
+    gateway.kill()
+    bring_back([gateway])
+    mended = shop.peer("bank")["ready"]
+    gateway.wipe()
+    bring_back([gateway])
+    shop.insist("/inbox", short)
+    gateway.kill()
+    (gateway.home / "copy").rename(gateway.data / "import")
+    bring_back([gateway])
+    print("ready after the repeat, and after the backup:", ready := (mended, shop.peer("bank")["ready"]))
+    return bool(ready == (2, 2) and shop.make(b"", "take=bank:2") and is_sound(net))
 
 
 def overlaid_mailbox(net: Net) -> bool:
@@ -104,7 +180,7 @@ def overlaid_mailbox(net: Net) -> bool:
     begin(net)
     bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
     bank.make(paying(0))
-    until("it is filed", (bank.gateway.data / "mail/whole").exists)
+    until("it is filed", (bank.gateway.data / "mail/mailboxes/1").exists)
     bank.gateway.copy_disk()
     outlast(net, bank.make(paying(1)))
     lose_mailboxes(net)
@@ -178,9 +254,7 @@ def proofless_sync(net: Net) -> bool:
     make_people(net)
     east = Bank(net, "east", ["west"])
     gateway, ledger = east.chain.gateway, net.folder / "east.ledger"
-    gateway.kill()
-    gateway.command += ["--archive", str(gateway.home / "archive")]
-    bring_back([gateway])
+    give_archive(gateway)
     shutil.copy(ledger, net.folder / "old.ledger")
     blocks = [east.command(*AT_HOME, *east.at) for _ in range(3)]
     wait_until_gone(net, "/v1/chains/east/final/2")
@@ -213,4 +287,5 @@ def busy_partner(net: Net) -> bool:
 CASES = (
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
     *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
+    *(vanished_mail, archived_mail, imported_mailbox, longer_letter),
 )

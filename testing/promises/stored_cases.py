@@ -1,9 +1,15 @@
 """Cases on stored blocks that a gateway has lost, across a change of the validators. cases.py runs them."""
 
-from acts import bring_back
+import shutil
+from hashlib import sha256
+from time import sleep
+
+from acts import bring_back, each
+from capacity_acts import TIMED, end_of, extend_honestly, include
+from gateway_cases import limits, post, post_line, slow_chain, stage, update
 from kept_mail_cases import begin, change_validators
 from mail_cases import is_sound
-from net import Net
+from net import Net, Server
 from postman import ZERO, Chain, until
 
 
@@ -36,4 +42,94 @@ def stored_before_a_change(net: Net) -> bool:
     return bool(is_sound(net))
 
 
-CASES = (stored_before_a_change,)
+def slow_earlier_epoch(net: Net) -> bool:
+    """A new disk waits for the last epoch's lists, and then for its blocks however long they take (P89; bug 1627)."""
+    gateway, first = slow_chain(net)
+    [block] = post_line(net, gateway, first, [b"payment"])
+    assert net.until_stored(gateway, block)
+    gateway.wipe()
+    old = dict(enumerate(net.v))
+    new = change_validators(net, old, [0, 1, 2, 3, 4], 2)
+    each(Server.whole, new.values())
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    each(Server.pause, old.values())
+    gateway.start()
+    sleep(6)
+    each(Server.resume, old.values())
+    while " to list " in str(net.ask(gateway, "/readyz")["got"]):
+        sleep(0.005)
+    each(Server.pause, old.values())
+    sleep(20)
+    each(Server.resume, old.values())
+    return bool(post(net, gateway, b"a new one", "")["number"] == 3)
+
+
+def gaps_across_a_change(net: Net) -> bool:
+    """A queue crosses without a stored block, one that never left the gateway, and its last (P49; bugs 1182, 1620)."""
+    gateway, first = slow_chain(net)
+    bundles = {number: b"payment %d" % number for number in range(2, 23)}
+    ids = dict(enumerate([first, *post_line(net, gateway, first, list(bundles.values()))], 1))
+    assert net.until_stored(gateway, ids[2])
+    gateway.lose(f"queue/*-{ids[2]}", f"queue/*-{ids[19]}")
+    gateway.damage("flip", f"queue/*-{ids[22]}")
+    new = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+    gateway.start()
+    for number in (19, 22):
+        until("it asks for it", lambda lost=ids[number]: lost in str(net.ask(gateway, "/readyz")["got"]), 40)
+        [ids[number]] = post_line(net, gateway, ids[number - 1], [bundles[number]])
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    limits(net, "--interval-ms", 100)
+    assert post(net, gateway, b"a new one", "wait=final")["number"] == 23
+    for number, bundle in bundles.items():
+        status = net.ask(gateway, f"/v1/blocks/{ids[number]}")["got"]
+        assert (status["stage"], status["number"]) == ("final", number), status
+        assert net.ask(gateway, f"/v1/blocks/{status['id']}/bundle")["sha256"] == sha256(b"\0\0" + bundle).hexdigest()
+    return True
+
+
+def ended_before_a_change(net: Net) -> bool:
+    """A standby takes up no block that the last epoch has included and ended (bug 1410)."""
+    net.checkers = 1
+    net.found({i: ["back-invalid"] for i in (5, 6)}, pace_ms=40)
+    net.register("forged", "--fuel", 8 * 10**10, "--cpu-ms", 50, module=TIMED, interval_ms=1000)
+    extend_honestly(net)
+    blocks = [include(net, 80, False), include(net, 0, False)]
+    assert "final" not in [end_of(net, block) for block in blocks], "the slow block had its verdicts in time"
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    standby = net.gateway("forged")
+    until("it is ready", lambda: net.ask(standby, "/readyz")["status"] == 200)
+    print("the standby has taken up:", files := list(standby.data.glob("epoch-2/*/*")))
+    return not files and net.ask(standby, "/v1/chains/forged/blocks?wait=final", b"\0\0new")["got"]["number"] == 2
+
+
+def stored_under_a_new_key(net: Net, restarts: bool = True) -> bool:
+    """A block is dropped with its key, and stored again under the next. A backup has only its drop (P89; bug 1400)."""
+    gateway, first = slow_chain(net)
+    [block] = post_line(net, gateway, first, [b"payment"])
+    assert net.until_stored(gateway, block)
+    update(net, "producers", "a", net.keys["b"], "--key", "owner.key")
+    assert stage(net, gateway, block, 20000) == "dropped"
+    gateway.copy_disk()
+    forgetful = net.v if restarts else []
+    each(Server.kill, [*forgetful, gateway])
+    gateway.command = [part.replace("/a.key", "/b.key") for part in gateway.command]
+    bring_back([*net.v, gateway])
+    each(Server.kill, forgetful)  # So that none has read its list of held blocks.
+    bring_back(net.v)
+    assert post_line(net, gateway, first, [b"payment"]) == [block] and net.until_stored(gateway, block)
+    each(Server.kill, net.v)
+    gateway.roll_back()
+    bring_back([*net.v, gateway])
+    print("a sibling gets:", answer := post(net, gateway, b"a sibling", f"parent={first}"))
+    return answer.get("code") == "wrong-parent"
+
+
+def joined_under_a_new_key(net: Net) -> bool:
+    """The same, while its backers still have it under the retired key (bug 1400)."""
+    return stored_under_a_new_key(net, False)
+
+
+CASES = (
+    *(stored_before_a_change, slow_earlier_epoch, gaps_across_a_change, ended_before_a_change),
+    *(stored_under_a_new_key, joined_under_a_new_key),
+)

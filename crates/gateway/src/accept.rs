@@ -27,6 +27,9 @@ const DENIAL_TIME: Duration = Duration::from_secs(2);
 const BY_TERMS: [Code; 5] =
     [Code::UnknownProducer, Code::Suspended, Code::TooLarge, Code::InvalidBlock, Code::TooSlow];
 
+/// Those that the same bundle may not get under other rules.
+const BY_RULES: [Code; 3] = [Code::TooLarge, Code::InvalidBlock, Code::TooSlow];
+
 #[derive(Clone)]
 pub(super) struct Post {
     pub bundle: Bytes,
@@ -131,13 +134,19 @@ impl Gateway {
             let _ = self.confirm(post.arrived).await;
         }
         let is_current = self.ledger.borrow().freshness.is_current_for(post.arrived);
-        match self.decide(post).await {
+        let answer = match self.decide(post).await {
             Err(refusal) if !is_current && BY_TERMS.contains(&refusal.code) => {
                 self.confirm(post.arrived).await?;
                 self.decide(post).await
             }
             answer => answer,
+        };
+        if answer.as_ref().is_err_and(|refusal| BY_RULES.contains(&refusal.code))
+            && self.finds_under_outgoing_rules(post).await?
+        {
+            return self.decide(post).await;
         }
+        answer
     }
 
     /// Runs the rules and signs while a post waits for its look. None of that leaves the gateway yet.
@@ -145,7 +154,7 @@ impl Gateway {
         let (terms, parent) = {
             let ledger = self.ledger.borrow();
             let terms = ledger.terms.clone().ok()?;
-            let has_room = (ledger.alive.len() as u64) < lattice_protocol::queue(terms.interval_ms);
+            let has_room = ledger.has_room(&terms).is_ok();
             let parent =
                 ledger.newest(&terms).filter(|_| has_room && ledger.readiness().is_ok())?;
             (terms, parent)
@@ -200,6 +209,7 @@ impl Gateway {
             return Ok(status);
         }
         self.has_place(&draft, parent)?;
+        self.change(|ledger| ledger.too_slow.remove(&draft.id()));
         self.enqueue(draft).await
     }
 
@@ -210,14 +220,20 @@ impl Gateway {
             return Err(Code::Unavailable.because("the chain's tip has just moved"));
         }
         // Of several lost blocks in a row, only the last one's id is known.
-        let is_other =
-            |missing: &Tip| missing.number == parent.number + 1 && missing.id != draft.id();
-        ledger.missing().filter(is_other).map_or(Ok(()), |missing| Err(lacks(missing)))
+        let is_other = |missing: &Tip| {
+            missing.number == parent.number + 1
+                && missing.id != draft.id()
+                && !ledger.has_loose_child_for(&draft.header.body)
+        };
+        ledger.missing().filter(is_other).map_or(Ok(()), |it| Err(lacks((it.number, it.id))))
     }
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
     pub(super) async fn enqueue(self: &Arc<Self>, draft: Draft) -> Result<BlockStatus, Problem> {
-        self.write_block(draft.clone(), Disk::accept).await.map_err(|error| {
+        // The record of its drop must tell the next start the same.
+        let is_slow = self.ledger.borrow().too_slow.contains(&draft.id());
+        let write = if is_slow { Disk::restore } else { Disk::accept };
+        self.write_block(draft.clone(), write).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
             match error {
                 // A 503 would promise that it is not taken.
@@ -267,6 +283,9 @@ impl Gateway {
         if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
             return Err(doubt());
         }
+        if self.ledger.borrow().too_slow.contains(&id) {
+            self.ledger.borrow().has_no_slow_block()?;
+        }
         let taken =
             format!("that would fork the chain: its block {number} is {id}, now {stage}{same}");
         Err(Code::WrongParent.because(taken))
@@ -314,17 +333,12 @@ impl Gateway {
             return Err(self.turn_away(terms_are_old()));
         }
         self.may_produce(terms)?;
-        let waiting = self.ledger.borrow().alive.len();
         let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes;
         if post.bundle.len() > limit as usize {
             return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));
         }
-        let most = lattice_protocol::queue(terms.interval_ms);
-        if waiting as u64 >= most {
-            let full = Code::Busy.because(format!("{most} blocks are waiting to be final"));
-            return Err(self.turn_away(full.retry_in(terms.interval_ms.into())));
-        }
-        Ok(())
+        let has_room = self.ledger.borrow().has_room(terms);
+        has_room.map_err(|full| self.turn_away(full))
     }
 
     async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {

@@ -13,6 +13,8 @@ use std::{
 /// The pause before something that must not be given up is tried again.
 const RETRY: Duration = Duration::from_secs(2);
 const FOLDER_CHECK: Duration = Duration::from_millis(500);
+/// The record of a drop has no other sign of its cause.
+const TOO_SLOW: &str = "it is too slow for its backers";
 
 impl Gateway {
     /// Gives each block within the window a delivery. The rest wait on disk. `fresh` saves a read.
@@ -133,6 +135,7 @@ impl Gateway {
 
     /// Ends a block, and the descendants that end with it.
     async fn bury(self: &Arc<Self>, header: &Header, why: Undelivered) {
+        self.await_grafts(header).await;
         let (block, number) = (header.id(), header.number);
         tracing::warn!(target: "lattice::block", %block, number, %why, "ended without a proof");
         let _writing = self.writing.lock().await;
@@ -251,6 +254,10 @@ fn ended(header: &Header, stage: Stage, reason: String) -> BlockStatus {
     BlockStatus { reason: Some(reason), ..BlockStatus::new(header, stage) }
 }
 
+pub(super) fn was_too_slow(status: &BlockStatus) -> bool {
+    status.reason.as_ref().is_some_and(|reason| reason.starts_with(TOO_SLOW))
+}
+
 pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
         Undelivered::Refused(reason) => ended(header, Stage::Refused, reason.clone()),
@@ -258,7 +265,7 @@ pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::RefusedByTerms(reason) | Undelivered::UnknownSigner(reason) => {
             ended(header, Stage::Dropped, reason.clone())
         }
-        Undelivered::TooSlow(_) => ended(header, Stage::Dropped, why.to_string()),
+        Undelivered::TooSlow(_) => ended(header, Stage::Dropped, format!("{TOO_SLOW}, so {why}")),
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
         Undelivered::Lapsed => BlockStatus::lapsed(header),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),

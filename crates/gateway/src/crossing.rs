@@ -7,7 +7,7 @@
 //! A gateway that has lost its disk finds a final twin only while that bundle and the old header are
 //! kept.
 
-use super::{DiskError, Error, Gateway, archive::or_network, founding, leftovers};
+use super::{DiskError, Error, Gateway, archive::or_network, disk::name_of, founding, leftovers};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -31,11 +31,13 @@ const TWIN_TIME: Duration = Duration::from_secs(2);
 const GENESIS: &str = "genesis.json";
 pub(super) const TWINS: &str = "twins.json";
 
+pub(super) type Twins = BTreeMap<BlockId, BlockId>;
+
 /// A gateway's place among the epochs.
 pub(super) struct Epoch {
     folder: PathBuf,
     /// From the ids that blocks had in earlier epochs to those that they have here.
-    pub twins: BTreeMap<BlockId, BlockId>,
+    pub twins: watch::Sender<Twins>,
     /// From twins that are not queued yet to the ids under which an earlier epoch holds them.
     pub originals: parking_lot::Mutex<BTreeMap<BlockId, BlockId>>,
     next: watch::Sender<Option<Arc<Gateway>>>,
@@ -51,24 +53,18 @@ impl Epoch {
         let twins = twins.map_err(|error| DiskError::Io(path, error))?;
         Ok(Self {
             folder: folder.into(),
-            twins,
+            twins: watch::Sender::new(twins),
             originals: Default::default(),
             next: watch::Sender::default(),
         })
     }
 
-    /// The text of the file of twins, once those of `crossing` have joined them.
-    fn twins_after(&self, crossing: &Crossing) -> String {
-        let mut twins = self.twins.clone();
-        twins.values_mut().for_each(|id| *id = *crossing.twins.get(id).unwrap_or(id));
-        twins.extend(&crossing.twins);
-        serde_json::json!(twins).to_string()
-    }
-
-    pub fn record_twins(&self, crossing: &Crossing) -> Result<(), DiskError> {
-        let (path, text) = (self.folder.join(TWINS), self.twins_after(crossing));
-        let written = lattice_files::replace(&path, text.as_bytes(), lattice_files::PRIVATE);
-        written.map_err(|error| DiskError::Io(path, error))
+    /// The twins once these `later` ones have joined them.
+    pub fn twins_after(&self, later: &Twins) -> Twins {
+        let mut twins = self.twins.borrow().clone();
+        twins.values_mut().for_each(|id| *id = *later.get(id).unwrap_or(id));
+        twins.extend(later);
+        twins
     }
 }
 
@@ -127,12 +123,14 @@ impl Gateway {
                 self.keep_unproven(&BlockStatus::new(&file.header, Stage::Final)).await;
             }
         }
+        let mut damaged = self.ledger.borrow().damaged.clone();
         for header in headers {
-            let id = header.id();
+            let (number, id) = (header.number, header.id());
             match self.on_disk(move |disk| disk.load(&header)).await {
                 Ok(draft) => drafts.push(draft),
                 // It has become final meanwhile.
                 Err(_) if self.ledger.borrow().queued(id).is_none() => {}
+                Err(error) if error.is_a_loss() => _ = damaged.insert(number, id),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -143,10 +141,13 @@ impl Gateway {
         }
         let (epoch, blocks) = (new.epoch(), queue.len());
         let folder = data.join(format!("epoch-{epoch}"));
-        let files = [
-            (GENESIS, new.genesis().without_records().to_json()),
-            (TWINS, self.epoch.twins_after(crossing)),
+        let mut files = vec![
+            (GENESIS.into(), new.genesis().without_records().to_json()),
+            (TWINS.into(), serde_json::json!(self.epoch.twins_after(&crossing.twins)).to_string()),
         ];
+        // An empty file keeps a lost block's place.
+        let empty = |(number, id)| (format!("queue/{}", name_of(number, id)), String::new());
+        files.extend(damaged.into_iter().map(empty));
         let write = move || {
             // An attempt that was cut short may have written blocks that have ended since.
             _ = fs::remove_dir_all(folder.with_added_extension(lattice_files::UNFINISHED));
@@ -170,7 +171,7 @@ impl Gateway {
     }
 
     pub(super) fn twin_of(&self, id: BlockId) -> BlockId {
-        self.epoch.twins.get(&id).copied().unwrap_or(id)
+        self.epoch.twins.borrow().get(&id).copied().unwrap_or(id)
     }
 
     /// The final twin of a block that another gateway, or a lost disk, has taken across. An error
@@ -251,7 +252,7 @@ impl Gateway {
         (newest, turn)
     }
 
-    /// Runs `read` at the newest gateway, and again if that gives way meanwhile.
+    /// Runs `read` at the newest gateway, and again if that gives way or an id changes meanwhile.
     pub(super) async fn across<F: Future>(
         self: &Arc<Self>,
         read: impl Fn(Arc<Self>) -> F,
@@ -259,7 +260,10 @@ impl Gateway {
         loop {
             let gateway = self.newest();
             let mut next = gateway.epoch.next.subscribe();
+            let mut twins = gateway.epoch.twins.subscribe();
             tokio::select! {
+                biased;
+                Ok(()) = twins.changed() => {}
                 answer = read(gateway) => return answer,
                 () = async { drop(next.wait_for(Option::is_some).await) } => {}
             }

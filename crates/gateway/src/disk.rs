@@ -8,7 +8,11 @@
 //! | `dead/NUMBER-ID` | the status of a block that ended without a finality proof |
 //! | `final` | the newest block that was seen final, and a copy of `owner` |
 
-use crate::archive::Archive;
+use crate::{
+    archive::Archive,
+    carry::was_too_slow,
+    crossing::{TWINS, Twins},
+};
 use lattice_client::Draft;
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
@@ -17,6 +21,7 @@ use lattice_protocol::{
 };
 use parking_lot::Mutex;
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
     path::{Path, PathBuf},
@@ -46,12 +51,22 @@ pub enum DiskError {
     Replaced(PathBuf),
     #[error("cannot use {0}: {1}")]
     Version(PathBuf, UnknownVersion),
-    #[error("{0} is damaged. To go on without that block, delete it and the later ones beside it")]
+    #[error("{0} is damaged. Post that block again, and name its parent")]
     Damaged(PathBuf),
     #[error("{0} was signed for another epoch or network")]
     OtherEpoch(PathBuf),
     #[error("{0}, and the next start may find the block all the same")]
     NotUndone(Box<DiskError>),
+}
+
+impl DiskError {
+    /// Whether a file is damaged or gone, so that no later try would read it.
+    pub(super) fn is_a_loss(&self) -> bool {
+        match self {
+            Self::Io(_, error) => error.kind() == io::ErrorKind::NotFound,
+            other => matches!(other, Self::Damaged(_)),
+        }
+    }
 }
 
 pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
@@ -66,6 +81,10 @@ pub(super) struct Found {
     /// bring back either file, so the block may have been posted again, or replaced.
     pub once_dropped: Vec<Header>,
     pub dead: Vec<BlockStatus>,
+    /// Blocks that were dropped for their time, whether or not they are queued again.
+    pub too_slow: BTreeSet<BlockId>,
+    /// Queued blocks of which only the files' names are left.
+    pub damaged: BTreeMap<u64, BlockId>,
     pub finalized: Option<Tip>,
 }
 
@@ -118,6 +137,15 @@ impl Disk {
             let header = match disk.read(&path) {
                 // It is among the leftovers.
                 Err(DiskError::OtherEpoch(_)) => continue,
+                Err(error @ DiskError::Damaged(_)) => {
+                    let is_open = |(number, id): &(u64, BlockId)| {
+                        *number > *disk.final_number.lock()
+                            && found.dead.iter().all(|it| it.id != *id)
+                    };
+                    let block = block_named(&path).filter(is_open);
+                    found.damaged.extend(block.inspect(|_| tracing::error!("{error}")));
+                    continue;
+                }
                 draft => draft?.header.body,
             };
             match found.dead.iter().find(|dead| dead.header == header).map(|dead| dead.stage) {
@@ -127,6 +155,7 @@ impl Disk {
                 Some(_) => disk.remove(&path)?,
             }
         }
+        found.too_slow = found.dead.iter().filter(|it| was_too_slow(it)).map(|it| it.id).collect();
         found.dead.retain(|dead| !found.once_dropped.contains(&dead.header));
         Ok((disk, found))
     }
@@ -162,6 +191,12 @@ impl Disk {
     pub fn restore(&self, draft: &Draft) -> Result<(), DiskError> {
         let bytes = encode(&(&draft.header, &draft.bundle, draft.chain_updates));
         self.write(&self.path("queue", &draft.header.body), &bytes)
+    }
+
+    /// Puts a twin in the place of the queued block `old`.
+    pub fn exchange(&self, old: &Header, twin: &Draft) -> Result<(), DiskError> {
+        self.restore(twin)?;
+        self.remove(&self.path("queue", old))
     }
 
     /// Fails unless the block would survive a power cut. A failed [`restore`](Self::restore) can
@@ -237,12 +272,17 @@ impl Disk {
         let Some(archive) = &self.archive else { return Ok(()) };
         match self.read(path) {
             // The archive then gets it from the validators.
-            Err(DiskError::Damaged(_)) => Ok(()),
+            Err(error) if error.is_a_loss() => Ok(()),
             // It crosses with the leftovers, or stays.
             Err(DiskError::OtherEpoch(_)) => Ok(()),
-            Err(DiskError::Io(_, error)) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             draft => draft.and_then(|it| archive.put_block(&it.header.body, &it.bundle)),
         }
+    }
+
+    pub fn record_twins(&self, twins: &Twins) -> Result<(), DiskError> {
+        self.is_in_place()?;
+        let path = self.root.join(TWINS);
+        lattice_files::replace(&path, &json(twins), lattice_files::PRIVATE).map_err(at(&path))
     }
 
     /// Removes the record of a death.
@@ -252,8 +292,7 @@ impl Disk {
 
     pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
         self.is_in_place()?;
-        let sealed = [bytes, checksum(bytes).as_bytes()].concat();
-        lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
+        write_sealed(path, bytes)
     }
 
     pub fn remove(&self, path: &Path) -> Result<(), DiskError> {
@@ -265,7 +304,7 @@ impl Disk {
     }
 
     fn path(&self, folder: &str, header: &Header) -> PathBuf {
-        self.root.join(folder).join(format!("{:020}-{}", header.number, header.id()))
+        self.root.join(folder).join(name_of(header.number, header.id()))
     }
 
     /// The folder's files in order. Those that a crash left half written are removed.
@@ -304,20 +343,33 @@ pub(super) fn read_queued(path: &Path) -> Result<Draft, DiskError> {
 
 /// Other programs leave files of their own in any folder.
 pub(super) fn is_a_blocks_name(path: &Path) -> bool {
-    let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
-    parts.is_some_and(|(number, id)| number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok())
+    block_named(path).is_some()
 }
 
-/// Locks the directory, and checks that it is new or has this `owner`.
-pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
+pub(super) fn block_named(path: &Path) -> Option<(u64, BlockId)> {
+    let (number, id) = path.file_name()?.to_str()?.split_once('-')?;
+    number.parse().ok().zip(id.parse().ok())
+}
+
+pub(super) fn name_of(number: u64, id: BlockId) -> String {
+    format!("{number:020}-{id}")
+}
+
+/// Keeps other gateways out of the directory while the file is open.
+pub(super) fn lock(root: &Path) -> Result<File, DiskError> {
     let path = root.join("owner");
     let opened = File::options().read(true).append(true).create(true).open(&path);
-    let mut file = opened.map_err(at(&path))?;
+    let file = opened.map_err(at(&path))?;
     file.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => DiskError::Locked(root.to_owned()),
         TryLockError::Error(error) => at(&path)(error),
     })?;
-    let mut written = String::new();
+    Ok(file)
+}
+
+/// Locks the directory, and checks that it is new or has this `owner`.
+pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
+    let (mut file, path, mut written) = (lock(root)?, root.join("owner"), String::new());
     file.read_to_string(&mut written).map_err(at(&path))?;
     vet_version(root, &written)?;
     let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
@@ -345,6 +397,11 @@ pub fn vet_format(root: &Path) -> Result<(), DiskError> {
 /// A line of its own, so that a file of JSON stays text.
 fn checksum(bytes: &[u8]) -> String {
     format!("\n{}\n", blake3::hash(bytes).to_hex())
+}
+
+pub(super) fn write_sealed(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+    let sealed = [bytes, checksum(bytes).as_bytes()].concat();
+    lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
 }
 
 /// What was written, unless it is damaged.

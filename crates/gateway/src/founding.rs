@@ -23,7 +23,7 @@ pub(crate) fn found_with(
     validator_set: Arc<ValidatorSet>,
     chain: &ChainName,
     (queue, dead): (&[Draft], &[BlockStatus]),
-    files: &[(&str, String)],
+    files: &[(String, String)],
 ) -> Result<(), DiskError> {
     let failed = |error| DiskError::Io(data.into(), error);
     if data.exists() {

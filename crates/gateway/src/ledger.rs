@@ -1,6 +1,6 @@
 //! What the gateway knows. No I/O.
 
-use super::{disk::Found, freshness::Freshness, recover::strays::Strays};
+use super::{disk::Found, freshness::Freshness, rate::Rate, recover::strays::Strays};
 use lattice_client::ProvenChain;
 use lattice_http::{
     Code, Problem,
@@ -33,7 +33,7 @@ pub(super) fn waits_for(what: &str, number: u64) -> Problem {
 }
 
 /// Why no block is taken above a parent that this disk has lost, and the ways out.
-pub(super) fn lacks(Tip { number, id, .. }: Tip) -> Problem {
+pub(super) fn lacks((number, id): (u64, BlockId)) -> Problem {
     Code::NotSynced.because(format!(
         "the gateway's queue lacks block {number}, which is {id}; post each lost block again, and \
          name its parent, or delete the queue's later files and restart"
@@ -77,10 +77,19 @@ pub(super) struct Ledger {
     pub held: Vec<SignedHeader>,
     /// Those of them that were found invalid. They get no ruling unless they are included.
     pub flawed: BTreeSet<BlockId>,
+    /// Blocks that an earlier epoch held at the start, and that have no twins here yet.
+    pub earlier: Vec<Header>,
+    /// Blocks that have crossed from an earlier epoch without their parents.
+    pub loose: BTreeSet<BlockId>,
+    /// Queued blocks of which the start found only the names.
+    pub damaged: BTreeMap<u64, BlockId>,
+    /// Blocks that an earlier run dropped for their time, and that this one has not signed again.
+    pub too_slow: BTreeSet<BlockId>,
+    pub rate: Rate,
     pub strays: Strays,
     dead: VecDeque<BlockStatus>,
     proofs: VecDeque<Proof>,
-    finalized: Option<Tip>,
+    pub finalized: Option<Tip>,
     /// The chain at the newest relay height that is proven here, or why it is not known.
     pub terms: Result<ChainInfo, Problem>,
     pub freshness: Freshness,
@@ -100,6 +109,11 @@ impl Ledger {
             spares: Vec::new(),
             held: Vec::new(),
             flawed: BTreeSet::new(),
+            earlier: Vec::new(),
+            loose: BTreeSet::new(),
+            damaged: found.damaged,
+            too_slow: found.too_slow,
+            rate: Rate::default(),
             strays: Strays::default(),
             dead: found.dead.into(),
             proofs: VecDeque::new(),
@@ -126,6 +140,8 @@ impl Ledger {
         self.dead.retain(|dead| dead.id != id);
         self.spares.retain(|spare| *spare != header);
         self.held.retain(|held| held.body != header);
+        self.earlier.retain(|earlier| earlier.number != header.number);
+        self.damaged.remove(&header.number);
         let (stage, since) = (Stage::Received, Instant::now());
         self.alive.insert(header.number, Alive { header, id, stage, since, task: None });
     }
@@ -167,7 +183,9 @@ impl Ledger {
             };
             tip.id != parent && self.status(parent).is_none_or(lies_below)
         };
-        self.finalized.is_some_and(is_below) && self.final_child(parent).is_none()
+        // An empty disk knows no tip until the network has answered.
+        let is_strange = || self.status(parent).is_none() && self.taken_children(parent).is_empty();
+        self.finalized.map_or_else(is_strange, is_below) && self.final_child(parent).is_none()
     }
 
     /// Its own blocks with this number, queued or ended.
@@ -239,7 +257,7 @@ impl Ledger {
         if self.unwritten.is_some() {
             return Err(disk_fails());
         }
-        self.missing().map_or(Ok(()), |missing| Err(lacks(missing)))
+        self.gap().map_or(Ok(()), Err)
     }
 
     /// The same, for a block that may be one that is [missing](Self::missing).
@@ -248,12 +266,14 @@ impl Ledger {
         if self.disk_faults > 0 {
             return Err(disk_fails());
         }
-        if let Some(SignedHeader { body, .. }) = self.held_children().first() {
+        let held = self.held_children().into_iter().next().map(|held| held.body);
+        if let Some(body) = held.or_else(|| Some(self.earlier_child()?.0)) {
             let what =
                 format!("block {}, which it lacks, to be rebuilt or posted again", body.id());
             return Err(waits_for(&what, body.number));
         }
-        if self.next_spare().is_some() {
+        self.has_no_slow_block()?;
+        if self.next_spare().is_some() || self.next_graft().is_some() {
             return Err(Code::Unavailable.because("the gateway is taking up a block of its queue"));
         }
         if !self.freshness.is_moving() {
@@ -265,6 +285,18 @@ impl Ledger {
             return Err(terms_are_old());
         }
         Ok(())
+    }
+
+    /// A start offers such a block again, since its disk may be old. It will most likely be dropped
+    /// again, so until it is stored it gets no child, and keeps no sibling out for good.
+    pub fn has_no_slow_block(&self) -> Result<(), Problem> {
+        let is_open = |it: &&Alive| it.stage < Stage::Backed && !self.has_passed(&it.header);
+        match self.too_slow.iter().filter_map(|id| self.alive(*id)).find(is_open) {
+            Some(Alive { id, .. }) => Err(Code::Unavailable.because(format!(
+                "block {id} was too slow, and is offered once more after a restart"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Takes the chain of a greater height than any before. Returns the blocks that it shows included.
@@ -280,6 +312,7 @@ impl Ledger {
             id = block.header.parent;
             included.insert(0, block.header.clone());
         }
+        self.charge_inclusions(&info, at);
         self.raise(info.finalized);
         self.terms = Ok(info);
         included
@@ -353,6 +386,15 @@ impl Ledger {
         Some(Tip { number: header.number - 1, id: header.parent, head: header.parent_head })
     }
 
+    /// Why a post must name its parent, if a block above the newest is missing or damaged.
+    pub fn gap(&self) -> Option<Problem> {
+        let damaged = || {
+            let newest = self.newest(self.terms.as_ref().ok()?)?;
+            self.damaged.range(newest.number + 1..).next().map(|(number, id)| (*number, *id))
+        };
+        self.missing().map(|it| (it.number, it.id)).or_else(damaged).map(lacks)
+    }
+
     /// The held blocks that the next block signed here would be a sibling of, and that the chain's
     /// terms allow.
     pub fn held_children(&self) -> Vec<SignedHeader> {
@@ -377,6 +419,8 @@ impl Ledger {
 
     pub fn raise(&mut self, tip: Tip) {
         self.held.retain(|held| held.body.number > tip.number);
+        self.earlier.retain(|earlier| earlier.number > tip.number);
+        self.damaged.retain(|number, _| *number > tip.number);
         self.finalized = Some(self.finalized.filter(|old| old.number >= tip.number).unwrap_or(tip));
     }
 
@@ -431,6 +475,9 @@ impl Ledger {
             }
             self.alive.retain(|_, block| block.id != status.id);
             self.spares.retain(|spare| *spare != status.header);
+            if status.number > self.final_number() {
+                self.damaged.retain(|number, _| *number <= status.number);
+            }
             self.dead.push_back(status.clone());
             self.counts.dead += u64::from(status.stage != Stage::Expired);
         }

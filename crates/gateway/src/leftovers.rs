@@ -125,7 +125,7 @@ pub(crate) async fn take_up(
         if arrived.client.validator_set().epoch() > own {
             return Ok(Some(arrived.client.clone()));
         }
-        arrived.twins.clone_from(&epoch.twins);
+        arrived.twins.clone_from(&epoch.twins.borrow());
     }
     let (mut drafts, mut spent) = (Vec::new(), Vec::new());
     for file in left {
@@ -141,7 +141,7 @@ pub(crate) async fn take_up(
     // A block that keeps its id is written over its old file.
     spent.retain(|file| !file.is_in(home) || drafts.iter().all(|it| it.header.body != file.header));
     blocking(move || {
-        crossing.iter().try_for_each(|crossing| epoch.record_twins(crossing))?;
+        crossing.iter().try_for_each(|it| disk.record_twins(&epoch.twins_after(&it.twins)))?;
         drafts.iter().try_for_each(|draft| disk.restore(draft))?;
         disk.is_in_place()?;
         spent.iter().for_each(Queued::remove);

@@ -12,6 +12,7 @@ mod disk;
 mod follow;
 mod founding;
 mod freshness;
+mod grafts;
 mod health;
 mod ledger;
 mod leftovers;
@@ -20,6 +21,7 @@ mod metrics;
 mod parents;
 mod proofs;
 mod questions;
+mod rate;
 mod reads;
 mod recover;
 mod restore;
@@ -135,6 +137,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     }
     restore::import(&data, &validator_set, &chain)?;
     let (folder, found) = crossing::locate(&data, &validator_set)?;
+    restore::gather_deaths(&data, &folder, &found)?;
     let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
         Ordering::Less => (Client::new(found), Some(client)),
         _ if found.hash() == validator_set.hash() => (client, None),
@@ -200,8 +203,11 @@ async fn open(
     let (network, name, data) = (validator_set.clone(), chain.clone(), folder.clone());
     let (mut disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     disk.archive = archive;
+    let epoch = crossing::Epoch::in_folder(&folder)?;
+    let ledger =
+        Ledger::resume(found, validator_set.params()).with_loose_blocks(&epoch.twins.borrow());
     Ok(Arc::new(Gateway {
-        epoch: crossing::Epoch::in_folder(&folder)?,
+        epoch,
         questions: questions::Questions::new(client.apart()),
         client,
         chain,
@@ -209,7 +215,7 @@ async fn open(
         disk: Arc::new(disk),
         office: earlier.map(|it| it.office.clone()).unwrap_or_default(),
         room: server::metrics::DiskMetrics::watch(folder),
-        ledger: watch::Sender::new(Ledger::resume(found, validator_set.params())),
+        ledger: watch::Sender::new(ledger),
         turn: earlier.map(|it| it.turn.clone()).unwrap_or_default(),
         writing: Mutex::new(()),
         rules: None.into(),
@@ -226,6 +232,8 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.follow(force_block) => match never {},
         never = gateway.tend_mail() => match never {},
         never = gateway.recover() => match never {},
+        never = gateway.take_up_earlier() => match never {},
+        never = gateway.graft_loose_blocks() => match never {},
         never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},
         never = gateway.probe_disk() => match never {},

@@ -1,9 +1,6 @@
 //! Finding the parent that a post names, and whether it may get another child.
 
-use super::{
-    Gateway,
-    ledger::{lacks, open_status},
-};
+use super::{Gateway, ledger::open_status};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -25,13 +22,13 @@ impl Gateway {
         terms: &ChainInfo,
         named: Option<BlockId>,
     ) -> Result<Tip, Problem> {
-        let (newest, finalized, missing, known) = {
+        let (newest, finalized, missing, gap, known) = {
             let ledger = self.ledger.borrow();
             let known = named.and_then(|id| ledger.status(id));
-            (ledger.newest(terms), ledger.final_tip(terms), ledger.missing(), known)
+            (ledger.newest(terms), ledger.final_tip(terms), ledger.missing(), ledger.gap(), known)
         };
         let Some(id) = named else {
-            return missing.map_or(newest.ok_or_else(doubt), |missing| Err(lacks(missing)));
+            return gap.map_or(newest.ok_or_else(doubt), Err);
         };
         let mut tips = [newest, Some(finalized), missing].into_iter().flatten();
         if let Some(tip) = tips.find(|tip| tip.id == id) {
@@ -119,7 +116,7 @@ impl Gateway {
         match ledger.status(id).map(|status| status.stage) {
             _ if ledger.newest(terms) == Some(parent) => Ok(()),
             Some(Stage::Dropped) => Err(Code::Dropped.because("the parent is dropped")),
-            _ => Err(ledger.missing().map(lacks).unwrap_or_else(|| {
+            _ => Err(ledger.gap().unwrap_or_else(|| {
                 Code::Unavailable.because(format!("block {id} is not seen on the relay chain yet"))
             })),
         }

@@ -97,6 +97,7 @@ impl Gateway {
         parent: Tip,
         post: Post,
     ) -> Option<Draft> {
+        self.hold_if_repeated(post.clone()).await;
         let children = Some(self.ledger.borrow().held_children()).filter(|all| !all.is_empty())?;
         let (validator_set, bundle) = (self.client.validator_set().clone(), post.bundle.clone());
         let is_same = move |SignedHeader { body, .. }: &SignedHeader| {

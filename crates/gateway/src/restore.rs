@@ -3,8 +3,9 @@
 
 use crate::{
     crossing::{TWINS, locate},
-    disk::{DiskError, at, is_a_blocks_name, unsealed, vet_format},
-    leftovers::entries,
+    disk::{DiskError, at, is_a_blocks_name, lock, unsealed, vet_format},
+    leftovers::{entries, epoch_folders},
+    mail::merge_letters,
 };
 use lattice_files as files;
 use lattice_protocol::{BlockId, ChainName, ValidatorSet};
@@ -23,12 +24,22 @@ pub(crate) fn import(
     chain: &ChainName,
 ) -> Result<(), DiskError> {
     let source = data.join("import");
-    if !source.exists() {
+    if source.symlink_metadata().is_err() {
         return Ok(());
     }
     vet_format(data).and_then(|()| vet_format(&source))?;
-    let owner = source.join("owner");
-    let is_only_mail = !owner.exists() && entries(&source)? == [source.join("mail")];
+    let _locks = lock_all(data)?;
+    let is_data = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name != "token" && name != "lost+found" && !name.starts_with("import")
+    };
+    let paths = Vec::from_iter(entries(&source)?.into_iter().filter(is_data));
+    // A mount leaves an empty folder behind.
+    if paths.is_empty() && source.is_dir() {
+        tracing::warn!(folder = %source.display(), "there is no backup in it");
+        return Ok(());
+    }
+    let (owner, is_only_mail) = (source.join("owner"), paths == [source.join("mail")]);
     let owner = if is_only_mail {
         String::new()
     } else {
@@ -39,16 +50,43 @@ pub(crate) fn import(
     if !is_only_mail && !known.iter().any(|newest| newest.ancestry().any(is_its)) {
         return Err(DiskError::Foreign(source));
     }
-    let is_data = |path: &PathBuf| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        name != "token" && !name.starts_with("import")
-    };
-    merge(entries(&source)?.into_iter().filter(is_data).collect(), data)?;
+    merge(paths, data)?;
     let mut names = (1..u32::MAX).map(|number| data.join(format!("imported-{number}")));
     let spent = names.find(|name| name.symlink_metadata().is_err()).unwrap_or_default();
-    fs::rename(&source, &spent).map_err(at(&source))?;
-    tracing::info!(folder = %spent.display(), "the backup is imported, and may be removed");
+    match fs::rename(&source, &spent) {
+        Ok(()) => {
+            tracing::info!(folder = %spent.display(), "the backup is imported, and may be removed")
+        }
+        // It may be a mount point.
+        Err(error) => {
+            tracing::warn!(folder = %source.display(), %error, "the backup is imported, as at each start until it is removed")
+        }
+    }
     Ok(())
+}
+
+/// A gateway that runs has locked the folder of its epoch.
+fn lock_all(data: &Path) -> Result<Vec<fs::File>, DiskError> {
+    let folders = epoch_folders(data)?.into_iter().map(|(_, folder)| folder).chain([data.into()]);
+    folders.filter(|it| it.join("owner").exists()).map(|it| lock(&it)).collect()
+}
+
+/// A new disk works in `data` itself, until a backup brings the folder `home` of an epoch that is no
+/// later. Its records of deaths move there, or the backup's copies of those blocks would go on.
+pub(crate) fn gather_deaths(
+    data: &Path,
+    home: &Path,
+    epoch: &ValidatorSet,
+) -> Result<(), DiskError> {
+    let owner = fs::read_to_string(data.join("owner")).unwrap_or_default();
+    if home == data || epoch.ancestry().skip(1).any(|it| owner.contains(&it.hash().to_string())) {
+        return Ok(());
+    }
+    vet_format(data).and_then(|()| vet_format(home))?;
+    let (_locks, records) = (lock_all(data)?, entries(&data.join("dead"))?);
+    let records = Vec::from_iter(records.into_iter().filter(|path| is_a_blocks_name(path)));
+    merge(records.clone(), &home.join("dead"))?;
+    records.iter().try_for_each(|path| fs::remove_file(path).map_err(at(path)))
 }
 
 fn merge(paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
@@ -62,10 +100,6 @@ fn merge(paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
 
 fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
     let bytes = fs::read(from).map_err(at(from))?;
-    // The backup of a running gateway may lack letters for which this file vouches.
-    if from.ends_with("mail/whole") {
-        return Ok(());
-    }
     if from.ends_with(TWINS) {
         let read = |json: &[u8]| {
             serde_json::from_slice::<BTreeMap<BlockId, BlockId>>(json).unwrap_or_default()
@@ -87,9 +121,9 @@ fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
         own => unsealed(&own.map_err(at(to))?).is_none() && is_sound,
     };
     if is_wanted {
-        files::replace(to, &bytes, files::PRIVATE).map_err(at(to))?;
+        return files::replace(to, &bytes, files::PRIVATE).map_err(at(to));
     }
-    Ok(())
+    merge_letters(from, to)
 }
 
 /// Bugs 1176 and 1177.
@@ -111,18 +145,21 @@ fn a_backup_adds_what_is_lacking_and_replaces_nothing_sound() {
         (block(3), None, &*sound, Some(&*sound)),
         (block(4), None, "damaged", None),
         ("dead/imports".into(), None, "kept", Some("kept")), // Bug 1183.
-        ("mail/whole".into(), None, &*sound, None),          // Bug 1411.
         ("token".into(), Some("new"), "revoked", Some("new")),
     ];
     for folder in [data, &backup] {
         crate::Disk::open(folder, network.clone(), &chain(0)).unwrap();
-        fs::create_dir(folder.join("mail")).unwrap();
     }
     for (name, own, copy, _) in &table {
         own.iter().for_each(|own| fs::write(data.join(name), own).unwrap());
         fs::write(backup.join(name), copy).unwrap();
     }
     assert!(matches!(import(data, &network, &chain(1)), Err(DiskError::Foreign(_))));
+    // Bug 1625.
+    let running = crate::Disk::open(data, network.clone(), &chain(0)).unwrap();
+    assert!(matches!(import(data, &network, &chain(0)), Err(DiskError::Locked(_))));
+    assert!(!data.join(block(3)).exists());
+    drop(running);
     import(data, &network, &chain(0)).unwrap();
     for (name, _, copy, kept) in table {
         assert_eq!(fs::read_to_string(data.join(&name)).ok().as_deref(), kept, "{name}");

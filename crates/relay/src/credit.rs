@@ -4,7 +4,7 @@
 //! count too, since any block that is not final can be accused.
 
 use crate::{Chain, Refusal, State, work::Work};
-use lattice_protocol::Header;
+use lattice_protocol::{Allowance, Header};
 
 impl Chain {
     fn work_of(&self, header: &Header) -> Work {
@@ -14,19 +14,24 @@ impl Chain {
     /// For how long the chain's reservation pays for this block: an interval, or longer if the block
     /// is above its mean.
     pub fn weight_ms(&self, header: &Header) -> u64 {
-        // The start of further parts is small, and must not slow a chain that keeps to its mean.
-        self.weigh(Work::block(header.time_ms(self.reservation.cpu_ms), header.bundle_bytes))
+        weight_ms(&self.allowance(), header)
     }
 
     pub fn most_weight_ms(&self) -> u64 {
-        self.weigh(Work::block(self.reservation.cpu_ms, self.limits.bundle_bytes))
+        weigh(&self.allowance(), Work::block(self.reservation.cpu_ms, self.limits.bundle_bytes))
     }
+}
 
-    fn weigh(&self, block: Work) -> u64 {
-        let (mean, interval_ms) = (Work::mean(&self.allowance()), u64::from(self.interval_ms));
-        let of = |used: u64, reserved: u64| interval_ms.saturating_mul(used) / reserved;
-        interval_ms.max(of(block.ms, mean.ms)).max(of(block.bytes, mean.bytes))
-    }
+/// [`Chain::weight_ms`], for a producer.
+pub fn weight_ms(allowance: &Allowance, header: &Header) -> u64 {
+    // The start of further parts is small, and must not slow a chain that keeps to its mean.
+    weigh(allowance, Work::block(header.time_ms(allowance.reservation.cpu_ms), header.bundle_bytes))
+}
+
+fn weigh(allowance: &Allowance, block: Work) -> u64 {
+    let (mean, interval_ms) = (Work::mean(allowance), u64::from(allowance.interval_ms));
+    let of = |used: u64, reserved: u64| interval_ms.saturating_mul(used) / reserved;
+    interval_ms.max(of(block.ms, mean.ms)).max(of(block.bytes, mean.bytes))
 }
 
 impl State {

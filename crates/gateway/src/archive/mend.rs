@@ -22,9 +22,18 @@ impl Gateway {
         while !archive.numbers.lock().is_listed {
             sleep(Duration::from_millis(50)).await;
         }
+        tokio::join!(self.keep_checking(archive), self.import_archive()).0
+    }
+
+    async fn import_archive(&self) {
+        let mut pause = RETRY;
         while self.in_archive(|it, network| it.import(network).map(Some)).await.is_err() {
-            sleep(RETRY).await;
+            sleep(pause).await;
+            pause = HOUR.min(2 * pause);
         }
+    }
+
+    async fn keep_checking(&self, archive: &Archive) -> Infallible {
         loop {
             let done = archive.numbers.lock().done.clone();
             for range in done.into_iter().rev() {
@@ -48,32 +57,51 @@ impl Gateway {
     }
 }
 
-/// The names of the files two levels below `root`, up to their first dots.
-fn names<T: FromStr>(root: &Path) -> impl Iterator<Item = T> {
-    let readable = |folder: &Path| {
-        let all = entries(folder);
-        all.inspect_err(|error| tracing::error!(%error, "it is not imported")).unwrap_or_default()
-    };
-    let files = readable(root).into_iter().flat_map(move |folder| readable(&folder));
-    files.filter_map(|path| path.file_name()?.to_str()?.split('.').next()?.parse().ok())
+/// One file that cannot be read holds up no other, but the import is not done without it.
+#[derive(Default)]
+struct Unread(Option<DiskError>);
+
+impl Unread {
+    fn or_default<T: Default>(&mut self, read: Result<T, DiskError>) -> T {
+        read.unwrap_or_else(|error| {
+            tracing::error!(%error, "the import will try again");
+            self.0 = Some(error);
+            T::default()
+        })
+    }
+
+    /// The names of the files two levels below `root`, up to their first dots.
+    fn names<T: FromStr>(&mut self, root: &Path) -> Vec<T> {
+        let folders = self.or_default(entries(root));
+        let files = folders.iter().flat_map(|folder| self.or_default(entries(folder)));
+        files
+            .filter_map(|path| path.file_name()?.to_str()?.split('.').next()?.parse().ok())
+            .collect()
+    }
 }
 
 impl Archive {
     /// Takes from the folder `import` only what verifies, so no damage there can spread.
     fn import(&self, network: &ValidatorSet) -> Result<(), DiskError> {
         let root = self.root.join("import");
-        if !root.exists() {
+        if root.symlink_metadata().is_err() {
             return Ok(());
         }
+        // A link may lead nowhere, or to something else.
+        root.join("blocks")
+            .metadata()
+            .or_else(|_| root.join("final").metadata())
+            .map_err(at(&root))?;
+        let mut unread = Unread::default();
         let lock = self.lock.try_clone().map_err(at(&self.root))?;
         let (chain, readers) = (self.chain.clone(), self.readers.clone());
         let source = Self { root, chain, numbers: Default::default(), readers, lock };
-        for id in names::<BlockId>(&source.root.join("blocks")) {
-            if let Ok(Some((header, _))) = source.block(id)
+        for id in unread.names::<BlockId>(&source.root.join("blocks")) {
+            if let Some((header, _)) = unread.or_default(source.block(id))
                 && header.chain == self.chain
             {
-                match source.bundle(network, id) {
-                    Ok(Some(bundle)) => self.put_block(&header, &bundle)?,
+                match unread.or_default(source.bundle(network, id)) {
+                    Some(bundle) => self.put_block(&header, &bundle)?,
                     // Its header may be all that proves its ancestors.
                     _ if self.block(id)?.is_none() => self.put_block(&header, &[])?,
                     _ => {}
@@ -81,17 +109,19 @@ impl Archive {
             }
         }
         let mut epoch = 0;
-        for number in names::<u64>(&source.root.join("final")) {
-            let proof = [self, &source].iter().find_map(|it| it.proof(network, number).ok()?);
+        for number in unread.names::<u64>(&source.root.join("final")) {
+            let own = self.proof(network, number).ok().flatten();
+            let proof = own.or_else(|| unread.or_default(source.proof(network, number)));
             if let Some(proof) = proof {
                 epoch = proof.links.iter().map(|it| it.epoch).fold(epoch, u32::max);
-                let bundle = self.bundle(network, proof.ruling.block).ok().flatten();
+                let bundle = unread.or_default(self.bundle(network, proof.ruling.block));
                 self.put_final(number, bundle.map_or(ALONE, |_| WHOLE), Some(&proof))?;
             }
         }
         // A block that was given up may now be proven by its child.
         let mut numbers = self.numbers.lock();
         std::mem::take(&mut numbers.lost).into_iter().for_each(|lost| numbers.done.remove(lost));
+        unread.0.map_or(Ok(()), Err)?;
         if epoch > network.epoch() {
             // Only an epoch's size verifies its bundles, and each epoch imports anew.
             tracing::info!(epoch, "the import goes on once the gateway has reached a later epoch");

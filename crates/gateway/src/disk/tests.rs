@@ -181,7 +181,8 @@ fn with_each_flip(machine: &Machine, path: &Path, check: impl Fn(Result<Found, D
 #[test]
 fn no_flipped_bit_is_believed() {
     let machine = Machine::new();
-    let [last, dead, queued] = ["last", "dead", "queued"].map(|bundle| machine.draft(bundle));
+    let [last, dead] = ["last", "dead"].map(|bundle| machine.draft(bundle));
+    let [_, queued] = machine.family();
     let ((disk, _), queued) = (machine.start(), Draft { chain_updates: Some(0), ..queued });
     disk.finalize(&last.header.body).unwrap();
     disk.bury(&[BlockStatus::new(&dead.header.body, Stage::Dropped)]).unwrap();
@@ -192,7 +193,8 @@ fn no_flipped_bit_is_believed() {
     with_each_flip(&machine, &tip, |found| assert_eq!(found.unwrap().finalized, None));
     with_each_flip(&machine, &paths[0], |found| assert!(found.unwrap().dead.is_empty()));
     with_each_flip(&machine, &paths[1], |found| {
-        assert!(matches!(found, Err(DiskError::Damaged(_))))
+        let Found { queue, damaged, .. } = found.unwrap();
+        assert_eq!((queue, damaged), (Vec::new(), [(2, queued.id())].into()));
     });
     let found = machine.start().1;
     assert_eq!((found.finalized, found.dead.len(), found.queue.len()), (Some(last.tip()), 1, 1));

@@ -4,10 +4,12 @@ use super::{
     keep::{PAUSE, PEERS_AT_ONCE},
     store::Origin,
 };
-use crate::Gateway;
-use futures::{StreamExt, stream};
+use crate::{Gateway, archive::or_network};
+use futures::{StreamExt, TryFutureExt, stream};
 use lattice_http::{Code, Problem};
-use lattice_protocol::window;
+use lattice_mail::Mailbox;
+use lattice_protocol::{ChainName, Proof, window};
+use rangemap::RangeSet;
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use tokio::time::sleep;
 
@@ -17,12 +19,12 @@ impl Gateway {
         if self.office.held.borrow().has_seen(number) {
             return Ok(true);
         }
-        let proof = self.due_proof(number).await?;
+        let proof = self.own_proof(number).await?;
         let Some(mail) = &proof.header.mail else { return Ok(false) };
         if mail.to.is_empty() && number <= self.office.held.borrow().number {
             self.office.change(|held| held.seen.insert(number));
         } else {
-            self.keep_mail(&proof, &self.questions.client.bundle(proof.ruling.block).await?).await;
+            self.fetch_mail(&proof).await?;
         }
         Ok(true)
     }
@@ -62,20 +64,58 @@ impl Gateway {
         }
     }
 
+    /// The mailbox counts every message up to its block, so it shows which of them the disk lacks.
     pub(super) async fn fill_gaps(&self) -> Infallible {
         drop(self.office.held.subscribe().wait_for(|held| held.number > 0).await);
+        let (number, mailbox) = {
+            let held = self.office.held.borrow();
+            (held.number, held.mailbox.clone())
+        };
+        tokio::join!(self.keep_later(number), self.keep_lacking(number, &mailbox)).0
+    }
+
+    async fn keep_later(&self, mut whole: u64) -> Infallible {
         loop {
-            let whole = self.office.held.borrow().whole;
             let tip = self.tip_above(whole).await;
-            if self.keep_all(whole + 1, tip).await {
-                // If this fails, the next start only looks at more blocks.
-                _ = self.in_store(move |store, disk| store.keep_whole(disk, tip)).await;
-                self.office.change(|held| {
-                    held.whole = tip;
-                    held.seen.retain(|number| *number > tip);
-                });
+            if self.keep_all(whole + 1, tip, |_| false).await {
+                self.office.change(|held| held.seen.retain(|number| *number > tip));
+                whole = tip;
             }
         }
+    }
+
+    /// Goes back from the block of `mailbox`, as far as the first message that is neither kept nor taken.
+    async fn keep_lacking(&self, last: u64, mailbox: &Mailbox) {
+        let all = Vec::from_iter(mailbox.rows.keys().map(|to| self.first_lacking(mailbox, to)));
+        let all: Vec<_> = stream::iter(all).buffer_unordered(PEERS_AT_ONCE).collect().await;
+        let (lacking, mut pause) = (Vec::from_iter(all.into_iter().flatten()), PAUSE);
+        while !lacking.is_empty() {
+            let mut left = lacking.clone();
+            let is_enough = move |block| {
+                let held = self.office.held.borrow();
+                left.retain(|(to, first)| {
+                    let numbers = held.sent.get(to).and_then(|all| all.get(&Origin::Final(block)));
+                    numbers.is_none_or(|numbers| numbers.start > *first)
+                });
+                left.is_empty()
+            };
+            if self.keep_all(1, last, is_enough).await {
+                return;
+            }
+            sleep(pause).await;
+            pause = (2 * pause).min(self.round_time());
+        }
+    }
+
+    async fn first_lacking(&self, mailbox: &Mailbox, to: &ChainName) -> Option<(ChainName, u64)> {
+        let mut kept = RangeSet::new();
+        if let Some(files) = self.office.held.borrow().sent.get(to) {
+            kept.extend(files.values().filter(|numbers| !numbers.is_empty()).cloned());
+        }
+        let lacks = |least| kept.get(&least).map_or(least, |numbers| numbers.end);
+        let sent = mailbox.sent(to);
+        let taken = if lacks(0) < sent { self.received_by(to).await.unwrap_or(0) } else { 0 };
+        (lacks(taken) < sent).then(|| (to.clone(), lacks(taken)))
     }
 
     /// Nobody may read a letter before its bundle has expired, and then it is too late to find damage.
@@ -98,21 +138,35 @@ impl Gateway {
     }
 
     async fn fetch_again(&self, number: u64) -> Result<(), Problem> {
-        let proof = self.due_proof(number).await?;
-        self.keep_mail(&proof, &self.questions.client.bundle(proof.ruling.block).await?).await;
+        self.fetch_mail(&self.own_proof(number).await?).await
+    }
+
+    async fn own_proof(&self, number: u64) -> Result<Proof, Problem> {
+        or_network(self.kept_proof_at(&self.chain, number).await, self.due_proof(number)).await
+    }
+
+    async fn fetch_mail(&self, proof: &Proof) -> Result<(), Problem> {
+        let id = proof.ruling.block;
+        let fetch = async { Ok(self.questions.client.bundle(id).await?) };
+        self.keep_mail(proof, &or_network(self.kept_bundle(id).await, fetch).await?).await;
         Ok(())
     }
 
-    /// Returns whether each of these blocks is now kept, or gone from the network.
-    async fn keep_all(&self, first: u64, last: u64) -> bool {
-        let numbers = stream::iter((first..=last).rev());
-        let mut all = numbers.map(|number| self.fetch_and_keep(number)).buffered(PEERS_AT_ONCE);
+    /// Returns whether each block is now kept or gone for good, from `last` down to one that `is_enough`.
+    async fn keep_all(
+        &self,
+        first: u64,
+        last: u64,
+        mut is_enough: impl FnMut(u64) -> bool,
+    ) -> bool {
+        let keep = |number| self.fetch_and_keep(number).map_ok(move |has_mail| (number, has_mail));
+        let mut all = stream::iter((first..=last).rev()).map(keep).buffered(PEERS_AT_ONCE);
         let (mut is_whole, mut gone_in_a_row) = (true, 0);
         // Only blocks that were on their way together can expire out of order.
         while gone_in_a_row <= window(1) {
             match all.next().await {
-                None | Some(Ok(false)) => break,
-                Some(Ok(true)) => gone_in_a_row = 0,
+                Some(Ok((number, true))) if !is_enough(number) => gone_in_a_row = 0,
+                None | Some(Ok(_)) => break,
                 Some(Err(Problem { code: Code::Expired | Code::NoRecord, .. })) => {
                     gone_in_a_row += 1
                 }

@@ -192,6 +192,7 @@ impl Gateway {
         let (from, numbers) = (letter.sender().clone(), letter.numbers());
         self.relay_time(0).await?;
         self.file(letter, usize::MAX).await?;
+        self.mend_letters(&from, numbers.clone()).await;
         Ok(Imported { from, first: numbers.start, next: numbers.end })
     }
 

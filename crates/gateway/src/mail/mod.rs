@@ -5,6 +5,7 @@ mod collect;
 mod gaps;
 mod inbox;
 mod keep;
+mod merge;
 mod outbox;
 mod posts;
 mod prepare;
@@ -13,6 +14,7 @@ mod tally;
 mod trays;
 mod unproven;
 
+pub(super) use merge::merge_letters;
 pub(super) use posts::has_body_of;
 
 use super::{DiskError, Gateway, accept::DOUBT_TIME, ledger::Ledger};
@@ -93,9 +95,7 @@ struct Held {
     /// The newest final block whose mailbox is kept, and that mailbox.
     number: u64,
     mailbox: Mailbox,
-    /// Each block up to this one is kept, or gone from the network.
-    whole: u64,
-    /// The later blocks that are kept.
+    /// Recent blocks that are kept, whether or not they have letters.
     seen: BTreeSet<u64>,
     /// Blocks that may be final, whose envelopes wait for a proof.
     unproven: BTreeSet<(u64, BlockId)>,
@@ -203,6 +203,7 @@ impl Gateway {
             self.keep_tips(),
             self.fill_gaps(),
             self.mend_sent(),
+            self.mend_received(),
             self.keep_proving(),
             self.keep_tallies(),
             self.renew(),
@@ -262,7 +263,7 @@ impl Gateway {
         Ok((terms, parent))
     }
 
-    async fn header_of(&self, block: Tip) -> Result<Header, Problem> {
+    pub(super) async fn header_of(&self, block: Tip) -> Result<Header, Problem> {
         let (known, is_final) = {
             let ledger = self.ledger.borrow();
             (ledger.status(block.id), block.number <= ledger.final_number())

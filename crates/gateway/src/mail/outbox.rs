@@ -1,6 +1,9 @@
 //! The chain's own letters, for a receiver that can no longer get them from the validators.
 
-use super::{keep::PEERS_AT_ONCE, store::Origin};
+use super::{
+    keep::{PAUSE, PEERS_AT_ONCE},
+    store::Origin,
+};
 use crate::{Gateway, ledger::disk_fails};
 use axum::{extract::State, response::Response};
 use futures::{StreamExt, stream};
@@ -13,7 +16,7 @@ use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Silence, Source};
 use lattice_protocol::{ChainName, encode};
 use serde::Deserialize;
 use std::{convert::Infallible, ops::Range, sync::Arc};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 const EXPORTED_BYTES: usize = 4 << 20;
@@ -97,6 +100,8 @@ impl Outbox<'_> {
         if tip.header.mail.is_none() {
             return Ok(None);
         }
+        // A post is answered before its block's letters are filed. Without them the letter is only shorter.
+        _ = timeout(2 * PAUSE, gateway.keep_tip(number)).await;
         let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
         let finality = Finality::of_block(tip.clone());
         let Some(source) = mailbox.source(to, finality.clone()) else {
@@ -177,7 +182,7 @@ impl Gateway {
         }
     }
 
-    async fn received_by(&self, receiver: &ChainName) -> Option<u64> {
+    pub(super) async fn received_by(&self, receiver: &ChainName) -> Option<u64> {
         let client = self.questions.client.hasty();
         let number = client.certain_chain(receiver).await.ok()?.finalized.number;
         let tip = client.final_block(receiver, Some(number).filter(|it| *it > 0)?).await.ok()?;

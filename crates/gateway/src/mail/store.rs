@@ -9,11 +9,10 @@
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
 //! | `out/NUMBER-ID` | those of the envelope `unproven/NUMBER-ID` that the tip has proven |
 //! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
-//! | `whole` | the number up to which no block's letters are left to fetch |
 //! | `tallies` | how far each sender's messages are counted |
 
 use super::{Held, tally::Tallies};
-use crate::disk::{Disk, DiskError, at, unsealed};
+use crate::disk::{Disk, DiskError, at, block_named, unsealed};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_mail::{Letter, Mailbox};
@@ -51,7 +50,7 @@ struct Mailboxes {
 }
 
 /// What a damaged file held is fetched again, if the network still has it.
-fn read<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, DiskError> {
+pub(super) fn read<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, DiskError> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == NotFound => return Ok(None),
         bytes => bytes.map_err(at(path))?,
@@ -67,19 +66,13 @@ fn name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
 
-fn block_of(path: &Path) -> Option<(u64, BlockId)> {
-    let (number, id) = name(path).split_once('-')?;
-    number.parse().ok().zip(id.parse().ok())
-}
-
 impl Store {
     pub fn in_directory(data: &Path) -> Self {
         Self { root: data.join("mail"), mailboxes: Mutex::default() }
     }
 
     pub fn load(&self, disk: &Disk) -> Result<Held, DiskError> {
-        let whole = read(&self.root.join("whole"))?.unwrap_or_default();
-        let mut held = Held { whole, ..Held::default() };
+        let mut held = Held::default();
         let mut files = self.list(disk, "mailboxes")?;
         files.push(self.root.join("mailbox"));
         for path in &files {
@@ -104,16 +97,11 @@ impl Store {
         }
         for path in self.list(disk, "out")? {
             let whole = name(&path).parse().ok().map(Origin::Final);
-            let Some(origin) = whole.or(block_of(&path).map(Origin::Envelope)) else { continue };
-            match (read(&path)?, origin) {
-                (Some(sent), _) => held.note_sent(origin, &sent),
-                (None, Origin::Final(block)) => {
-                    held.whole = held.whole.min(block.saturating_sub(1))
-                }
-                (None, Origin::Envelope(_)) => {}
-            }
+            let Some(origin) = whole.or(block_named(&path).map(Origin::Envelope)) else { continue };
+            held.note_sent(origin, &read(&path)?.unwrap_or_default());
         }
-        held.unproven.extend(self.list(disk, "unproven")?.iter().filter_map(|path| block_of(path)));
+        held.unproven
+            .extend(self.list(disk, "unproven")?.iter().filter_map(|path| block_named(path)));
         Ok(held)
     }
 
@@ -152,6 +140,10 @@ impl Store {
         disk.write(&self.letter_path(letter.sender(), letter.numbers().min()), &encode(letter))
     }
 
+    pub fn has_letter(&self, from: &ChainName, first: Option<u64>) -> bool {
+        matches!(read::<Letter>(&self.letter_path(from, first)), Ok(Some(_)))
+    }
+
     pub fn keep_block(
         &self,
         disk: &Disk,
@@ -180,10 +172,6 @@ impl Store {
         all.retain(|(old, _)| sent.iter().all(|(new, _)| old != new));
         all.extend_from_slice(sent);
         disk.write(&path, &encode(&all))
-    }
-
-    pub fn keep_whole(&self, disk: &Disk, block: u64) -> Result<(), DiskError> {
-        disk.write(&self.root.join("whole"), &encode(&block))
     }
 
     pub fn tallies(&self) -> Result<Tallies, DiskError> {

@@ -4,12 +4,12 @@
 //! expires. So it decides for each such message, and its envelope stays on disk until it has.
 
 use super::{keep::PAUSE, outbox::Outbox, store::Origin};
-use crate::{DiskError, Gateway, ledger::disk_fails};
+use crate::{Gateway, ledger::disk_fails};
 use lattice_client::blocking;
 use lattice_http::{Problem, wire::BlockStatus};
 use lattice_mail::{Finality, Letter, Opened};
 use lattice_protocol::{BlockId, ChainName, Proof};
-use std::{convert::Infallible, io::ErrorKind::NotFound};
+use std::convert::Infallible;
 use tokio::time::{sleep, timeout};
 
 impl Gateway {
@@ -20,8 +20,7 @@ impl Gateway {
         }
         self.insist((self.office.clone(), block.header.clone()), |disk, (office, header)| {
             let bundle = match disk.load(header) {
-                Err(DiskError::Damaged(_)) => return Ok(()),
-                Err(DiskError::Io(_, error)) if error.kind() == NotFound => return Ok(()),
+                Err(error) if error.is_a_loss() => return Ok(()),
                 draft => draft?.bundle,
             };
             let Ok(opened) = Opened::new(&bundle) else { return Ok(()) };

@@ -32,10 +32,10 @@ impl Gateway {
         }
         let lists = "a quorum of validators with whole disks to list the blocks that they hold";
         self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
-        let (own, twins) =
-            tokio::join!(self.list_held(&self.client, terms), self.held_twins(terms));
-        let new = Vec::from_iter(twins.into_iter().filter(|twin| !own.contains(twin)));
-        [own, new].concat()
+        let (own, earlier) =
+            tokio::join!(self.list_held(&self.client, terms), self.list_earlier(terms));
+        self.change(|ledger| ledger.earlier = earlier);
+        own
     }
 
     pub(super) async fn list_held(&self, epoch: &Client, terms: &ChainInfo) -> Vec<SignedHeader> {

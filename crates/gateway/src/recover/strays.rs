@@ -6,8 +6,12 @@
 //!
 //! Such a block was never called saved, so no post waits for any of this.
 
-use crate::{Gateway, carry::own_end};
-use lattice_client::against_final;
+use crate::{
+    Gateway, Ledger,
+    accept::{DOUBT_TIME, Post},
+    carry::own_end,
+};
+use lattice_client::{against_final, blocking};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
@@ -29,6 +33,12 @@ pub(crate) struct Strays {
     wanted: BTreeSet<BlockId>,
     /// Those that the last round could not take up.
     left: BTreeSet<BlockId>,
+}
+
+impl Ledger {
+    fn is_new(&self, id: BlockId) -> bool {
+        !self.knows(id) && !self.flawed.contains(&id)
+    }
 }
 
 impl Gateway {
@@ -101,13 +111,42 @@ impl Gateway {
         }
     }
 
+    /// Whether validators hold the post's bundle under rules that an upgrade has replaced. It may then
+    /// become final whatever the new ones say, so it counts as held.
+    pub(crate) async fn finds_under_outgoing_rules(&self, post: &Post) -> Result<bool, Problem> {
+        let (terms, newest) = {
+            let ledger = self.ledger.borrow();
+            let terms = ledger.terms.clone()?;
+            let newest = ledger.newest(&terms).filter(|tip| Some(tip.id) == post.parent);
+            (terms, newest)
+        };
+        if !newest.is_some_and(|tip| terms.outgoing.iter().any(|it| it.last_number > tip.number)) {
+            return Ok(false);
+        }
+        let late = |_| {
+            Code::Unavailable.because("too few validators have listed the blocks that they hold")
+        };
+        let listed =
+            timeout(DOUBT_TIME, self.list_held(&self.client, &terms)).await.map_err(late)?;
+        let mut children = self.ledger.borrow().children_among(&listed);
+        children.retain(|SignedHeader { body, .. }| {
+            body.rules != terms.rules_at(body.number).hash && self.ledger.borrow().is_new(body.id())
+        });
+        let (validator_set, post) = (self.client.validator_set().clone(), post.clone());
+        let is_same = move |it: &SignedHeader| post.repeats(&validator_set, &it.body);
+        let found = blocking(move || children.into_iter().find(is_same)).await;
+        Ok(found.map(|header| self.change(|ledger| ledger.held.push(header))).is_some())
+    }
+
     /// What the gateway has dropped stays dropped, and what the start has found is taken up there.
     fn next_stray(&self, listed: &[SignedHeader]) -> Option<SignedHeader> {
         let ledger = self.ledger.borrow();
         let room = lattice_protocol::queue(ledger.terms.as_ref().ok()?.interval_ms);
         let may_take = ledger.may_sign().is_ok() && (ledger.alive.len() as u64) < room;
-        let is_new = |id| !ledger.knows(id) && !ledger.flawed.contains(&id);
-        ledger.children_among(listed).into_iter().find(|one| may_take && is_new(one.body.id()))
+        ledger
+            .children_among(listed)
+            .into_iter()
+            .find(|one| may_take && ledger.is_new(one.body.id()))
     }
 
     async fn take_up(self: &Arc<Self>, child: &SignedHeader) {

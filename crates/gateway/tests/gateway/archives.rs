@@ -261,3 +261,41 @@ async fn blocks_are_not_given_up_before_the_tip_is_known() {
     keep_only(&validators, &proofs[2..]);
     expect_all_bundles(&gateway).await;
 }
+
+/// Bug 1623.
+#[tokio::test]
+async fn an_import_goes_on_until_it_has_read_every_file() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs[2..]);
+    let source = archive.path().join("import");
+    write_archive(&source, &proofs, ["a", "b", "c"]);
+    let (file, aside) = (block_file(&source, &proofs[0]), source.join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    fs::create_dir(&file).unwrap();
+    let folder = Some(archive.path().into());
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    until(async || archive.path().join("final/0/1.alone.json").exists().then_some(())).await;
+    fs::remove_dir(&file).unwrap();
+    fs::rename(aside, file).unwrap();
+    expect_all_bundles(&gateway).await;
+}
+
+/// An import keeps such a block, since a child may yet prove it.
+#[tokio::test]
+async fn an_imported_block_without_a_proof_is_not_called_final() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs[2..]);
+    let (source, mut rivals) = (archive.path().join("import"), proofs.clone());
+    rivals[1].header.cpu_ms = Some(5);
+    rivals[1].ruling.block = rivals[1].header.id();
+    for blocks in [&rivals, &proofs] {
+        write_archive(&source, blocks, ["a", "b", "c"]);
+    }
+    let folder = Some(archive.path().into());
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    expect_all_bundles(&gateway).await;
+    for part in ["", "/proof"] {
+        let path = format!("/v1/blocks/{}{part}", rivals[1].ruling.block);
+        assert_eq!(gateway.get(&path).await.0, 410);
+    }
+}

@@ -1,6 +1,10 @@
 //! A gateway gives the end that it can show, and not a vaguer one.
 
-use crate::stand_in::{Validators, no, until};
+use crate::{
+    key_changes::copy_of,
+    lost_disks::{draft, holding},
+    stand_in::{Validators, no, until},
+};
 use axum::{Json, response::IntoResponse};
 use lattice_client::Code;
 use lattice_protocol::{Entry, Head, Header};
@@ -67,4 +71,32 @@ async fn a_block_that_its_backers_find_too_slow_is_dropped_and_frees_its_parent(
     }
     let (status, light) = gateway.patiently("", "light").await;
     assert_eq!((status, light["number"].as_u64()), (200, Some(1)));
+}
+
+/// Bug 1626. Its disk may be old, so it offers the block again. Nothing may rest on that.
+#[tokio::test]
+async fn a_restart_builds_nothing_on_a_block_that_was_too_slow() {
+    let validators = Validators::start(4).await;
+    let (gateway, origin) = (validators.gateway().await, validators.chain.lock().included);
+    let slow = draft(&validators, origin, 8);
+    let backers_say = |code| {
+        let usual = holding(vec![slow.clone()], 0, None);
+        validators
+            .script(move |at, path| if path == ["hand-in"] { no(code) } else { usual(at, path) });
+    };
+    until(async || (gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await.0 == 200).then_some(())).await;
+    backers_say(Code::TooSlow);
+    let path = format!("/v1/blocks/{}?hint=true", slow.id());
+    until(async || (gateway.get(&path).await.1["stage"] == "dropped").then_some(())).await;
+    let mut disk = copy_of(&gateway);
+    for query in [String::new(), format!("parent={}", origin.id)] {
+        backers_say(Code::Busy);
+        let restarted = validators.gateway_on(disk, None).await;
+        until(async || (restarted.get(&path).await.1["stage"] == "received").then_some(())).await;
+        disk = copy_of(&restarted);
+        let (status, body) = restarted.post(&query, "light").await;
+        assert_eq!(status, 503, "{body}");
+        backers_say(Code::TooSlow);
+        assert_eq!(restarted.patiently(&query, "light").await.1["number"], 1);
+    }
 }

@@ -1,11 +1,14 @@
 //! A gateway that has lost some files of its queue, and has later ones, or has one too many.
 
 use crate::{
+    archives::{keep_only, three_blocks},
+    key_changes::copy_of,
     lost_disks::{draft, holding},
     stand_in::{Gateway, Validators, ZEROS, until},
+    twins::twins_of,
 };
 use lattice_protocol::Header;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs;
 
 const BUNDLES: [&str; 3] = ["\0\0\0\0\0\0\0\0", "two", "three"];
@@ -118,5 +121,45 @@ async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kep
         assert_eq!(gateway.patiently("", "next").await.1["parent"], drafts[saved].id().to_string());
         let other = format!("/v1/blocks/{}?hint=true", drafts[1 - saved].id());
         assert_eq!(gateway.get(&other).await.1["stage"], "received");
+    }
+}
+
+/// Bug 1182. The third block has crossed alone, so it names its parent's old id.
+#[tokio::test]
+async fn a_queue_crosses_although_the_tips_own_file_is_lost() {
+    for is_twin in [true, false] {
+        let (validators, earlier, _archive, mut own) = three_blocks().await;
+        let (disk, old) = (copy_of(&earlier), "1".repeat(64));
+        for lost in &own[..2] {
+            let name = format!("queue/{:020}-{}", lost.header.number, lost.ruling.block);
+            fs::remove_file(disk.path().join(name)).unwrap();
+        }
+        let crossed = json!({ &old: own[2].ruling.block }).to_string();
+        fs::write(disk.path().join("twins.json"), crossed).unwrap();
+        own[1].header.head.0[0] = u8::from(!is_twin);
+        let twins = twins_of(&validators, &own[..2]);
+        keep_only(&validators, &twins);
+        let gateway = validators.gateway_on(disk, None).await;
+        let (path, tip) = (format!("/v1/blocks/{old}?hint=true"), json!(twins[1].ruling.block));
+        let has_moved = |it: &Value| it["parent"] == tip || it["stage"] == "orphaned";
+        let status = until(async || Some(gateway.get(&path).await.1).filter(has_moved)).await;
+        assert_eq!(status["stage"], if is_twin { "received" } else { "orphaned" });
+    }
+}
+
+/// Bug 1620.
+#[tokio::test]
+async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
+    for number in [2, 3] {
+        let validators = Validators::start(4).await;
+        let (blocks, disk) = losing(&validators, &[]).await;
+        let block = &blocks[number - 1];
+        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+        let gateway = validators.gateway_on(disk, None).await;
+        waits_for(&gateway, "", block).await;
+        assert_eq!(gateway.get("/readyz").await.0, 503);
+        let parent = format!("parent={}", id(&blocks[number - 2]));
+        assert_eq!(gateway.patiently(&parent, BUNDLES[number - 1]).await.1["id"], block["id"]);
+        assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
     }
 }

@@ -75,3 +75,19 @@ async fn a_burst_that_failed_runs_have_used_up_does_not_hide_them() {
     };
     tokio::join!(names(Code::TooSlow), names(Code::Unavailable));
 }
+
+/// Bug 1401. Nothing is included here, so each chain still has its burst.
+#[tokio::test]
+async fn it_takes_no_more_blocks_than_the_chains_rate_allows_in_half_a_minute() {
+    for (interval_ms, burst, most) in [(1000, 1, 31), (6000, 16, 21), (60_000, 1, 64)] {
+        let validators = Validators::start(4).await;
+        validators.chain.lock().interval_ms = interval_ms;
+        validators.chain.lock().allowance.interval_ms = interval_ms;
+        validators.chain.lock().burst = burst;
+        let (gateway, mut taken) = (validators.gateway().await, 0);
+        while gateway.patiently("", "block").await.0 == 200 {
+            taken += 1;
+        }
+        assert_eq!((taken, gateway.patiently("", "block").await.0), (most, 429));
+    }
+}

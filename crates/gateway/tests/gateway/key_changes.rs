@@ -4,7 +4,10 @@ use crate::{
     lost_disks::{by_another_key, draft, holding},
     stand_in::{Answer, Gateway, Validators, ZEROS, no, until},
 };
-use lattice_client::{Code, Draft};
+use lattice_client::{
+    Code, Draft,
+    wire::{BlockStatus, Stage},
+};
 use lattice_protocol::Head;
 use std::fs;
 use tempfile::TempDir;
@@ -125,4 +128,50 @@ async fn a_retired_keys_block_is_not_signed_anew_against_the_chains_terms() {
         let (_, body) = post_first(&validators.gateway().await).await;
         assert_eq!(body["code"], code, "{body}");
     }
+}
+
+/// Bug 1625. The backup has the block queued, in a folder that the start prefers to the new disk's own.
+#[tokio::test]
+async fn a_backups_folder_of_an_epoch_hides_no_death() {
+    let validators = Validators::start(4).await;
+    let (block, disk) = (first_block(&validators), TempDir::new().unwrap());
+    let (own, backup) = (disk.path().join("own"), disk.path().join("epoch-1"));
+    let (name, death) =
+        (&block.header.body.chain, BlockStatus::new(&block.header.body, Stage::Orphaned));
+    lattice_gateway::found(&own, validators.set.clone(), name, &[], &[death]).unwrap();
+    lattice_gateway::found(
+        &backup,
+        validators.set.clone(),
+        name,
+        std::slice::from_ref(&block),
+        &[],
+    )
+    .unwrap();
+    fs::write(backup.join("genesis.json"), validators.set.genesis().to_json()).unwrap();
+    for name in ["owner", "dead"] {
+        fs::rename(own.join(name), disk.path().join(name)).unwrap();
+    }
+    let gateway = validators.gateway_on(disk, None).await;
+    assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
+    assert_eq!(gateway.get(&format!("/v1/blocks/{}", block.id())).await.1["stage"], "orphaned");
+}
+
+/// Lying backers have had the block stored again, and shown no holder the new signature. The gateway
+/// sees just what it sees in `a_dropped_block_does_not_hold_its_gateway_up`.
+#[tokio::test]
+#[should_panic(expected = "it signed a sibling")] // Open bug 1400.
+async fn a_backup_signs_no_sibling_of_a_block_whose_new_signature_liars_have_withheld() {
+    let validators = Validators::start(4).await;
+    let (_gateway, backup) = dropped(&validators).await;
+    validators.script(holding(
+        vec![by_another_key(&validators, first_block(&validators))],
+        0,
+        None,
+    ));
+    let restored = validators.gateway_on(backup, None).await;
+    assert_eq!(
+        restored.patiently(&format!("parent={ZEROS}"), "other").await.0,
+        409,
+        "it signed a sibling"
+    );
 }

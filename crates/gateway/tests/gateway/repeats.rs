@@ -3,11 +3,13 @@
 use crate::{
     archives::{keep_only, three_blocks},
     key_changes::copy_of,
+    lost_disks::{draft, holding},
     stand_in::{Validators, ZEROS, no, until},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
-use lattice_protocol::USUAL_BUNDLE_BYTES;
+use lattice_protocol::{ChainInfo, Limits, OutgoingInfo, USUAL_BUNDLE_BYTES};
+use lattice_relay::testing::rules;
 use std::fs;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -101,4 +103,34 @@ async fn a_short_outage_leaves_the_repeat_of_a_final_block_in_no_doubt() {
     let query = format!("parent={ZEROS}");
     let ((status, body), ()) = tokio::join!(gateway.post(&query, "a"), recovery);
     assert_eq!((status, &body["id"]), (200, &serde_json::json!(proofs[0].ruling.block)), "{body}");
+}
+
+/// Bug 1013.
+#[tokio::test]
+async fn an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken() {
+    let (validators, _earlier, _archive, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs);
+    validators.script(|_, _| no(Code::NotSynced));
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    let (status, body) = gateway.post(&query, "a").await;
+    assert_eq!(status, 500, "{body}");
+    keep_only(&validators, &proofs);
+    assert_eq!(gateway.post(&query, "a").await.1["id"], proofs[0].ruling.block.to_string());
+}
+
+/// Bug 1622. Another gateway has had the block stored since this one started.
+#[tokio::test]
+async fn a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones() {
+    let validators = Validators::start(4).await;
+    let (standby, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
+    let old = validators.chain.lock().clone();
+    let stored = draft(&validators, old.included, 8);
+    validators.script(holding(vec![stored.clone()], 0, None));
+    let outgoing = vec![OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
+    let limits = Limits { bundle_bytes: 7, ..old.limits };
+    *validators.chain.lock() = ChainInfo { rules: rules(1).hash(), limits, outgoing, ..old };
+    assert_eq!(standby.post_as_is(&query, "12345678").await.0, 413);
+    let (_, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+    assert_eq!(body["id"], stored.id().to_string(), "{body}");
 }

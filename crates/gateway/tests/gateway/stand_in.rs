@@ -295,7 +295,10 @@ impl Gateway {
 
     /// The first answer to a post that is not "try again".
     pub async fn patiently(&self, query: &str, bundle: &'static str) -> Answer {
-        until(async || Some(self.post(query, bundle).await).filter(|answer| answer.0 != 503)).await
+        let is_decided = |(status, body): &Answer| {
+            *status != 503 && !body.to_string().contains("has not learned its chain's tip")
+        };
+        until(async || Some(self.post(query, bundle).await).filter(is_decided)).await
     }
 }
 

@@ -9,7 +9,7 @@ use lattice_protocol::{BlockId, Entry, Header, Proof, SignedHeader, SigningKey};
 use lattice_relay::testing::chain;
 use serde_json::{Value, json};
 
-fn twins_of(validators: &Validators, own: &[Proof]) -> Vec<Proof> {
+pub fn twins_of(validators: &Validators, own: &[Proof]) -> Vec<Proof> {
     let (mut net, mut twins) = (validators.net(), Vec::<Proof>::new());
     net.step(&net.commitments_due());
     for (serial, Proof { header, .. }) in (0..).zip(own) {
@@ -113,17 +113,4 @@ async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
     let tip = async || gateway.get("/v1/chains/chain-0").await.1["final"]["number"].as_u64();
     until(async || tip().await.filter(|&number| number == 3)).await;
     assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
-}
-
-#[tokio::test]
-#[should_panic(expected = "it is signed on the old id")] // Open bug 1182.
-async fn a_queue_crosses_although_the_tips_own_file_is_lost() {
-    let (validators, _gateway, _archive, own) = three_blocks().await;
-    let (twins, key) = (twins_of(&validators, &own), SigningKey::new(&PRODUCER));
-    keep_only(&validators, &twins[..2]);
-    let mut crossing = Client::new(validators.set.clone()).wait_arrival(&chain(0)).await;
-    let header = SignedHeader::new(&validators.set, &key, own[2].header.clone());
-    let draft = Draft { header, bundle: "c".into(), chain_updates: None, key: None };
-    let parent = crossing.sign_again(&key, draft).await.header.body.parent;
-    assert_eq!(parent, twins[1].ruling.block, "it is signed on the old id");
 }

@@ -1,0 +1,75 @@
+//! How many blocks the gateway takes. One that waited long for its chain's rate would miss its minute.
+//!
+//! The terms do not show how much of the burst is spent, so the gateway counts the inclusions that it
+//! sees. It goes by the reserved rate, although the relay chain lets a chain catch up faster.
+
+use crate::Ledger;
+use lattice_http::{Code, Problem, wire::ChainInfo};
+use lattice_protocol::{CREDIT_MS, queue};
+use std::time::Instant;
+
+/// What the chain had spent of its burst, as a time, and when.
+#[derive(Default)]
+pub(super) struct Rate(Option<(u64, Instant)>);
+
+impl Rate {
+    fn spent_ms(&self, terms: &ChainInfo, now: Instant) -> u64 {
+        let left = |(ms, at): (u64, _)| {
+            ms.min(burst_ms(terms)).saturating_sub(now.duration_since(at).as_millis() as u64)
+        };
+        self.0.map_or(0, left)
+    }
+}
+
+fn burst_ms(terms: &ChainInfo) -> u64 {
+    u64::from(terms.burst) * u64::from(terms.interval_ms)
+}
+
+impl Ledger {
+    /// Call it before `terms` replace the last ones. A queue that a start finds may have spent the burst.
+    pub(super) fn charge_inclusions(&mut self, terms: &ChainInfo, at: Instant) {
+        let blocks = match &self.terms {
+            Ok(last) => terms.included.number.saturating_sub(last.included.number),
+            Err(_) if self.alive.is_empty() => 0,
+            Err(_) => terms.burst.into(),
+        };
+        let spent_ms = self.rate.spent_ms(terms, at) + blocks * u64::from(terms.interval_ms);
+        self.rate = Rate(Some((spent_ms, at)));
+    }
+
+    /// The rate may take half of a block's minute, since liars can take the other half. A chain with
+    /// a longer interval has given that up, and only the length of its queue is limited.
+    pub(super) fn has_room(&self, terms: &ChainInfo) -> Result<(), Problem> {
+        let (most, interval_ms) = (queue(terms.interval_ms), u64::from(terms.interval_ms));
+        let waiting = self.alive.range(terms.included.number + 1..);
+        let weights = waiting.map(|(_, it)| lattice_relay::weight_ms(&terms.allowance, &it.header));
+        let due_ms = weights.fold(self.rate.spent_ms(terms, Instant::now()), u64::saturating_add);
+        let why = if self.alive.len() as u64 >= most {
+            format!("{most} blocks are waiting to be final")
+        } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(terms) - interval_ms {
+            format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)
+        } else {
+            return Ok(());
+        };
+        Err(Code::Busy.because(why).retry_in(interval_ms))
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_burst_that_is_spent_makes_no_room() {
+    use lattice_relay::testing::{Net, chain};
+    let net = Net::new(4, 1);
+    let mut terms = crate::ledger::tests::first_terms(&net);
+    let mut ledger = Ledger::resume(Default::default(), &Default::default());
+    ledger.hear(terms.clone(), Instant::now());
+    (terms.height, terms.info.included.number) = (2, 16);
+    ledger.hear(terms.clone(), Instant::now());
+    let mut tip = terms.info.included;
+    while ledger.has_room(&terms.info).is_ok() {
+        let header = net.child(&chain(0), tip, 0);
+        tip = header.tip();
+        ledger.add(header);
+    }
+    assert_eq!((terms.info.interval_ms, ledger.alive.len()), (6000, 5));
+}

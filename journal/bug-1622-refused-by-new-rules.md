@@ -1,0 +1,12 @@
+# Bug 1622: A standby refused a bundle that then became final
+
+**Fixed in part.** A review of the gateway's fixes found it by reading. One gateway had a block stored and died. After a stricter upgrade, the repeat at a standby got 413 or 422, and the block became final under the outgoing rules.
+
+**The cause.** A gateway read the lists of held blocks only at its start.
+
+**The fix.** Before it refuses a post on its newest block while outgoing rules cover that number, it reads the lists again. If they have the bundle there, it takes that block up.
+To sign under the outgoing rules instead would undo the upgrade. `a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones` failed before.
+
+**What has no fix.** A block that is only in the other gateway's queue cannot be seen. Only one child of a parent is final, so a team that posts its replacement on the same parent is safe.
+
+**The cost.** Such a refusal takes a list from a quorum, and is 503 if none comes within 5 s.
