@@ -9,6 +9,7 @@ mod chain_updates;
 mod chains;
 mod config;
 mod connections;
+mod copies;
 mod deliver;
 mod draft;
 mod epochs;
@@ -102,6 +103,8 @@ struct Shared {
     earlier: Mutex<past::Earlier>,
     /// The next epoch, whose validators follow the moves of this one's.
     heir: Option<Client>,
+    /// The genesis that this epoch was carried over into. Only that tells which of its blocks count.
+    carried: Option<Arc<ValidatorSet>>,
     locations: Arc<Mutex<locations::Locations>>,
     runner: Runner,
     fetched_rules: rules::Fetched,
@@ -134,6 +137,7 @@ impl Client {
             is_past: false,
             earlier: Mutex::default(),
             heir: None,
+            carried: None,
             locations: Arc::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
@@ -146,7 +150,7 @@ impl Client {
         let mut other = Self::over(self.0.validator_set.clone(), || self.0.reads.clone());
         let shared = Arc::get_mut(&mut other.0).expect("it has no clone yet");
         (shared.locations, shared.heir) = (self.0.locations.clone(), self.0.heir.clone());
-        shared.is_past = self.0.is_past;
+        (shared.is_past, shared.carried) = (self.0.is_past, self.0.carried.clone());
         other
     }
 

@@ -3,7 +3,7 @@
 //! A denial takes a third and one of each epoch that still serves. If each of them asked the epoch before,
 //! the requests would multiply with every epoch. So the client asks each in turn, for its own blocks alone.
 
-use crate::{Client, Code, Error, Problem, wire::BlockStatus, wire::Stage};
+use crate::{Client, Code, Error, Problem, blocking, wire::BlockStatus, wire::Stage};
 use lattice_protocol::{BlockId, Digest, Genesis, Proposal, ValidatorSet};
 use std::sync::Arc;
 
@@ -50,8 +50,15 @@ impl Client {
     }
 
     pub(crate) fn before(&self, predecessor: Arc<ValidatorSet>) -> Self {
+        self.before_by(self.validator_set(), predecessor)
+    }
+
+    /// `own` is this epoch with its whole genesis.
+    fn before_by(&self, own: &Arc<ValidatorSet>, predecessor: Arc<ValidatorSet>) -> Self {
         let mut client = Self::of_past(predecessor);
-        Arc::get_mut(&mut client.0).expect("it has no clone yet").heir = Some(self.apart());
+        let shared = Arc::get_mut(&mut client.0).expect("it has no clone yet");
+        shared.heir = Some(self.apart());
+        shared.carried = (own.opening().is_some() && own.seats().is_none()).then(|| own.clone());
         client
     }
 
@@ -139,13 +146,16 @@ impl Client {
             // Only the newest genesis is at hand, and that has the URLs of one epoch before it.
             Some((hash, keys)) => {
                 let ask = async |at| {
-                    let follows = self.get::<Genesis>(at, "/v1/change/genesis").await?.follows;
-                    let apis = follows.map(|follows| follows.predecessor_apis);
+                    let served = self.get::<Genesis>(at, "/v1/change/genesis").await?;
+                    let apis = served.follows.as_ref().map(|it| it.predecessor_apis.clone());
                     let apis = apis.filter(|apis| Proposal::hash_of(apis) == hash);
-                    apis.ok_or_else(|| Error::lie("those are not the last epoch's URLs"))
+                    let own = blocking(move || ValidatorSet::new(served).ok()).await;
+                    let own = own.filter(|it| it.hash() == self.validator_set().hash());
+                    own.zip(apis).ok_or_else(|| Error::lie("that is not this epoch's genesis"))
                 };
-                let places = self.first(ask).await?.into_iter().map(|api| (String::new(), api));
-                Earlier::Serving(self.before(keys.at((0..).zip(places))))
+                let (own, apis) = self.first(ask).await?;
+                let places = apis.into_iter().map(|api| (String::new(), api));
+                Earlier::Serving(self.before_by(&own, keys.at((0..).zip(places))))
             }
         };
         if let Earlier::Serving(earlier) = &earlier {

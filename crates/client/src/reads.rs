@@ -124,15 +124,19 @@ impl Client {
     }
 
     pub(crate) async fn verified(&self, proof: Proof) -> Result<Proof, Error> {
-        let validator_set = self.validator_set().clone();
+        let carried = self.0.carried.as_ref();
+        let validator_set = carried.unwrap_or(self.validator_set()).clone();
         // A liar could leave out the links, which whoever gets the proof from us may need.
-        blocking(move || {
+        let verified = blocking(move || {
             proof.verify_in_its_epoch(&validator_set).inspect_err(raise_alarm)?;
             let is_linked = validator_set.is_linked() || proof.genesis != validator_set.hash();
             is_linked.then(|| validator_set.linked(proof)).ok_or(ProofError::OtherGenesis)
+        });
+        verified.await.map_err(|error| match error {
+            // The old validators know no better.
+            ProofError::LeftBehind if carried.is_some() => Code::NotFinal.because(error).into(),
+            _ => Error::lie(error),
         })
-        .await
-        .map_err(Error::lie)
     }
 
     /// The verified proof of a block's end, from one validator, which may wait for it.
@@ -167,14 +171,15 @@ impl Client {
         self.watch(|at, wait| self.ruling_at(at, id, wait)).await
     }
 
-    async fn final_block_at(
+    pub(crate) async fn final_block_at(
         &self,
         at: ValidatorIndex,
-        chain: &ChainName,
-        number: u64,
+        (chain, number): (&ChainName, u64),
+        query: &str,
         wait: Duration,
     ) -> Result<Proof, Error> {
-        let path = format!("/v1/chains/{chain}/final/{number}?{}{}", self.hint(wait), self.since());
+        let (hint, since) = (self.hint(wait), self.since());
+        let path = format!("/v1/chains/{chain}/final/{number}?{query}{hint}{since}");
         let proof: Proof = self.poll(Size::Proof, at, &path, wait).await?;
         let Header { chain: named, number: numbered, .. } = &proof.header;
         if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {
@@ -185,12 +190,12 @@ impl Client {
 
     /// The verified finality proof of a chain's block with this number.
     pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
-        let ask = |at| self.final_block_at(at, chain, number, Duration::ZERO);
+        let ask = |at| self.final_block_at(at, (chain, number), "", Duration::ZERO);
         self.first(ask).await
     }
 
     /// Waits, through any outage, for [`Client::final_block`].
     pub async fn wait_final_block(&self, chain: &ChainName, number: u64) -> Proof {
-        self.watch(|at, wait| self.final_block_at(at, chain, number, wait)).await
+        self.watch(|at, wait| self.final_block_at(at, (chain, number), "", wait)).await
     }
 }

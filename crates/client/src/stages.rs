@@ -1,11 +1,13 @@
 //! How far a block has come, by proof.
 
 use crate::{
-    Client, Code, Error, blocking,
+    Client, Code, Error, blocking, past,
+    quorum_query::Care,
     sizes::Size,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Digest, OpenPlace, PlaceWitness, StageProof, ValidatorIndex};
+use lattice_protocol::{BlockId, Digest, Header, OpenPlace, PlaceWitness, StageProof, ValidatorIndex};
+use parking_lot::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 impl Client {
@@ -26,13 +28,34 @@ impl Client {
     /// A block's proven status. One that is not on the relay chain is `received`. It misses nothing that
     /// was on the relay chain at this call, unless the client is [polling](Self::polling).
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
+        let unincluded = &Mutex::new(None);
         let read = |it: Self| async move {
-            match it.validator_set().genesis().check_current() {
-                Ok(()) => it.first_of_all(|at| it.status_at(at, id)).await,
-                Err(_) => it.block_of_first_release(id).await,
+            let status = match it.validator_set().genesis().check_current() {
+                Ok(()) => it.first_of_all(|at| it.status_at(at, id)).await?,
+                Err(_) => it.block_of_first_release(id).await?,
+            };
+            if status.stage == Stage::Received && it.may_be_an_old_orphan(&status.header).await {
+                unincluded.lock().get_or_insert((it.validator_set().epoch(), status));
+                return Err(Code::UnknownBlock.because("this epoch has not included it").into());
             }
+            Ok(status)
         };
-        self.in_any_epoch(read, crate::past::inherited).await
+        let answer = self.in_any_epoch(read, past::inherited).await;
+        match (answer.as_ref().err().and_then(Error::code), unincluded.lock().take()) {
+            (Some(Code::Expired), Some((epoch, _))) if epoch < self.validator_set().epoch() => answer,
+            (Some(code), Some((_, status))) if past::is_absent(code) => Ok(status),
+            _ => answer,
+        }
+    }
+
+    /// An epoch does not remember its predecessors' orphans, so it proves only that it has not included
+    /// one itself. A child of one of its tips is none.
+    async fn may_be_an_old_orphan(&self, header: &Header) -> bool {
+        if self.validator_set().epoch() == 1 || self.1 == Care::Hasty {
+            return false;
+        }
+        let chain = self.hasty().first(|at| self.chain_at_least(at, &header.chain, 0)).await;
+        !chain.is_ok_and(|it| [it.info.finalized.id, it.info.included.id].contains(&header.parent))
     }
 
     /// What keeps a block off the relay chain. That has no proof, so it is the word of a third and one.

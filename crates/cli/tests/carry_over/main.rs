@@ -6,6 +6,7 @@ mod changes;
 mod common;
 mod history;
 mod late;
+mod left_behind;
 mod payments;
 mod sealing;
 mod site;

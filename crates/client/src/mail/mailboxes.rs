@@ -1,8 +1,8 @@
 //! Finding the mailbox with which a chain's next block begins.
 
-use crate::{Client, Code, Error, blocking, quorum_query::Care};
+use crate::{Client, Code, Error, blocking};
 use lattice_mail::{Mailbox, Opened};
-use lattice_protocol::{Digest, Header, decode};
+use lattice_protocol::{Digest, Header, ValidatorIndex, decode};
 
 impl Client {
     /// The mailbox after a saved block. That of a chain's final tip outlasts its bundle.
@@ -32,31 +32,21 @@ impl Client {
         }
     }
 
-    /// The mailbox with this root, from a validator that keeps it for an idle chain. A denial takes a
-    /// quorum, and comes only once everybody was asked. A hasty client asks a few, and denies nothing.
+    /// The mailbox with this root, from a validator that keeps it for an idle chain.
     pub async fn idle_mailbox(&self, root: Digest) -> Result<Mailbox, Error> {
-        let path = &format!("/v1/mailboxes/{root}");
-        let ask = |at| async move {
-            let bytes =
-                self.get_bytes(at, path, Mailbox::MOST_BYTES, self.0.config.request_time).await?;
-            let verify = move || decode(&bytes).ok().filter(|it: &Mailbox| it.root() == root);
-            blocking(verify).await.ok_or_else(|| Error::lie("that is another mailbox"))
-        };
-        let mut denials = 0;
-        let judge = |answer: Result<Mailbox, Error>| {
-            denials += usize::from(answer.as_ref().is_err_and(Error::is_lasting));
-            answer.ok()
-        };
-        let found = match self.1 {
-            Care::Hasty => {
-                self.quorum_query((1, self.some(self.witnesses())), self.silence(), ask, judge)
-                    .await
-            }
-            _ => self.survey(1, ask, judge).await,
-        };
-        found.ok_or_else(|| match denials >= self.validator_set().thresholds().quorum() {
-            true => Code::NoRecord.because("no validator that answers has that mailbox").into(),
-            false => Code::Unavailable.because("too few validators answer for the mailbox").into(),
-        })
+        self.anybodys("mailbox", |at| self.mailbox_at(at, root, "")).await
+    }
+
+    pub(crate) async fn mailbox_at(
+        &self,
+        at: ValidatorIndex,
+        root: Digest,
+        query: &str,
+    ) -> Result<Mailbox, Error> {
+        let path = &format!("/v1/mailboxes/{root}?{query}");
+        let bytes =
+            self.get_bytes(at, path, Mailbox::MOST_BYTES, self.0.config.request_time).await?;
+        let verify = move || decode(&bytes).ok().filter(|it: &Mailbox| it.root() == root);
+        blocking(verify).await.ok_or_else(|| Error::lie("that is another mailbox"))
     }
 }

@@ -58,11 +58,10 @@ impl Client {
             pile.letters().map(|it| &it.source).max_by_key(|it| it.finality.header().number);
         let least = newest.map_or(1, |source| source.finality.header().number);
         let (tip, finality) = self.proven_tip(from, least).await?;
-        // An idle sender's last bundle expires, and then only those who kept its row have it.
         let kept = newest.filter(|source| *source.finality.header() == tip.header);
         let source = match kept.cloned().or_else(|| shelf.source(finality.clone())) {
             Some(source) => source,
-            None => self.letter(&tip, to, u64::MAX).await?.ok_or_else(|| gone(&tip))?.source,
+            None => self.source(&tip, to).await?,
         };
         let source = Source { finality, ..source };
         let end = Some(pile.lacks(first)).filter(|end| (first + 1..source.sent()).contains(end));
@@ -71,6 +70,17 @@ impl Client {
         let known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
         let anchor = self.joined((&tip, to), (&source, end..end), known, (pile, shelf)).await?;
         self.genuine(anchor, to).await
+    }
+
+    /// An idle sender's last bundle expires, and its mailbox does not.
+    async fn source(&self, tip: &Proof, to: &ChainName) -> Result<Source, Error> {
+        if let Some(letter) = self.letter(tip, to, u64::MAX).await? {
+            return Ok(letter.source);
+        }
+        match self.idle_mailbox(tip.header.mailbox().ok_or_else(|| gone(tip))?).await {
+            Err(error) if error.is_lasting() => Err(gone(tip)),
+            mailbox => mailbox?.source(to, Finality::of_block(tip.clone())).ok_or_else(|| gone(tip)),
+        }
     }
 
     /// Completes a letter that has the source of `tip` and lacks the hashes after its messages.

@@ -2,6 +2,7 @@
 
 mod chain_updates;
 mod chains;
+mod epochs;
 mod lagging;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]

@@ -206,6 +206,7 @@ impl Gateway {
             self.mend_received(),
             self.keep_proving(),
             self.keep_tallies(),
+            self.recount(),
             self.renew(),
             self.keep_time(),
             self.forget_what_has_arrived()

@@ -77,6 +77,23 @@ impl Gateway {
         Ok(())
     }
 
+    /// Validators can get a mailbox that they once denied, as from an epoch that was switched off.
+    pub(super) async fn recount(&self) -> Infallible {
+        loop {
+            sleep(self.round_time().min(30 * PAUSE)).await;
+            let all = self.office.tallies.lock().clone();
+            for (from, tally) in all.into_iter().filter(|(_, it)| it.is_uncertain()) {
+                let client = self.questions.client.hasty();
+                if let Ok(Proof { header, .. }) = client.final_block(&from, tally.expired).await
+                    && let Some(root) = header.mailbox()
+                    && let Ok(mailbox) = client.idle_mailbox(root).await
+                {
+                    self.office.count(&header, mailbox.sent(&self.chain));
+                }
+            }
+        }
+    }
+
     /// So that a restart casts no doubt on an idle sender. An old file only claims less.
     pub(super) async fn keep_tallies(&self) -> Infallible {
         let mut written = Tallies::new();

@@ -162,7 +162,7 @@ pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
     responses((status = 200, description = "True once all is on its disk", body = bool,
         content_type = "application/json")))]
 pub async fn inherited(State(api): State<Arc<Api>>) -> Json<bool> {
-    let has_mailboxes = api.idle_mailboxes.missing(&api.validator.state()) == 0;
+    let has_mailboxes = api.idle_mailboxes.are_inherited(&api.validator.state());
     Json(has_mailboxes && api.predecessor.heirlooms.are_safe())
 }
 

@@ -8,7 +8,7 @@ use super::Api;
 use lattice_client::{Client, blocking, past::is_absent};
 use lattice_files as files;
 use lattice_http::{Code, Problem};
-use lattice_protocol::{ChainName, Digest, Proof, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{ChainName, Digest, Proof, Tip, ValidatorIndex, ValidatorSet};
 use lattice_relay::{ProvenOffence, State};
 use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
@@ -57,12 +57,18 @@ impl Kept {
 pub struct Heirlooms {
     kept: Mutex<Kept>,
     are_safe: AtomicBool,
+    /// The chains whose tips' proofs neither the old epoch nor a quorum of this one can give.
+    lost: Mutex<BTreeSet<ChainName>>,
 }
 
 impl Heirlooms {
     /// Whether all that the old epoch has to give is on this validator's disk.
     pub fn are_safe(&self) -> bool {
         self.are_safe.load(Ordering::Relaxed)
+    }
+
+    pub fn is_lost(&self, name: &ChainName) -> bool {
+        self.lost.lock().contains(name)
     }
 
     pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
@@ -119,12 +125,11 @@ pub async fn own_offences(
     Ok(all)
 }
 
-/// The chains that have had no block since they arrived, each with its tip's number.
-fn idle_tips(state: &State) -> BTreeMap<ChainName, u64> {
-    let idle = state.arrived_tips().into_iter().flatten().filter(|(name, tip)| {
+/// The chains that have had no block since they arrived.
+pub fn idle_tips(state: &State) -> impl Iterator<Item = (&ChainName, &Tip)> {
+    state.arrived_tips().into_iter().flatten().filter(|(name, tip)| {
         tip.number > 0 && state.chain(name).is_some_and(|chain| chain.finalized == **tip)
-    });
-    idle.map(|(name, tip)| (name.clone(), tip.number)).collect()
+    })
 }
 
 /// A liar can leave evidence out, so a third and one must name the same offenders.
@@ -161,14 +166,18 @@ async fn gather(
         kept.offences = fetch_offences(source, own).await;
     }
     let theirs = own.opening().and_then(|it| it.awaited.as_ref()).map_or(0, |it| it.retention_ms);
-    let idle = idle_tips(&state);
+    let idle = BTreeMap::from_iter(idle_tips(&state).map(|(name, it)| (name.clone(), it.number)));
     kept.tips.retain(|name, _| idle.contains_key(name));
     for (name, &number) in idle.iter().filter(|_| age_ms >= theirs / IDLE_SHARE) {
         if kept.tips.contains_key(name) {
             continue;
         }
         let asking = if denied.contains(name) { source.hasty() } else { source.polling() };
-        match asking.final_block(name, number).await {
+        let proof = match source.validator_set().hash() == own.hash() {
+            true => asking.copy_of_tip(name, number).await,
+            false => asking.final_block(name, number).await,
+        };
+        match proof {
             Ok(proof) => drop(kept.tips.insert(name.clone(), own.linked(proof))),
             Err(no) => denied.extend(no.code().is_some_and(is_absent).then(|| name.clone())),
         }
@@ -195,6 +204,7 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBu
             lacking = gather(&api, second.0, &mut kept, second.1).await;
         }
         *api.predecessor.heirlooms.kept.lock() = kept.clone();
+        api.predecessor.heirlooms.lost.lock().clone_from(&not_with_peers);
         let json = serde_json::to_vec(&kept).ok();
         if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {
             match blocking(move || files::replace(&path, &new, files::PUBLIC)).await {

@@ -11,12 +11,13 @@ use lattice_client::{Client, blocking, past::is_absent};
 use lattice_files as files;
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Caller, Path, send},
+    server::{Binary, Caller, Path, Query, send},
 };
 use lattice_mail::{Mailbox, Opened};
 use lattice_protocol::{BlockId, Digest, decode, encode};
 use lattice_relay::State as RelayState;
 use parking_lot::Mutex;
+use serde::Deserialize;
 use std::{
     collections::BTreeMap,
     fs, io,
@@ -25,6 +26,7 @@ use std::{
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
 
 pub(crate) const FOLDER: &str = "mailboxes";
 const PAUSE: Duration = Duration::from_millis(500);
@@ -60,6 +62,8 @@ enum Standing {
     Kept,
     /// Its bundle has expired, and a quorum lack it too.
     Nowhere,
+    /// A quorum lack it, and the last epoch is past its time and silent. That may yet return with it.
+    Forsaken,
 }
 
 struct Entry {
@@ -88,10 +92,27 @@ impl IdleMailboxes {
 
     /// How many this disk should have, and may lack.
     pub fn missing(&self, state: &RelayState) -> u64 {
+        self.count(state, &[Standing::Missing])
+    }
+
+    /// Whether the last epoch has none that this disk lacks.
+    pub fn are_inherited(&self, state: &RelayState) -> bool {
+        self.count(state, &[Standing::Missing, Standing::Forsaken]) == 0
+    }
+
+    fn count(&self, state: &RelayState, these: &[Standing]) -> u64 {
         match &*self.entries.lock() {
-            Some(all) => all.values().filter(|it| it.standing == Standing::Missing).count() as u64,
+            Some(all) => all.values().filter(|it| these.contains(&it.standing)).count() as u64,
             None => self.folder.as_ref().map_or(0, |_| tips(state).len() as u64),
         }
+    }
+
+    /// Whether this validator expects to get it.
+    fn seeks(&self, state: &RelayState, root: Digest) -> bool {
+        let standing = self.entries.lock().as_ref().and_then(|all| Some(all.get(&root)?.standing));
+        let is_a_tips = !state.is_settled() || state.chains().any(|it| it.mailbox == Some(root));
+        let is_given_up = matches!(standing, Some(Standing::Nowhere | Standing::Forsaken));
+        self.folder.is_some() && is_a_tips && !is_given_up
     }
 
     /// A damaged file counts as none.
@@ -169,18 +190,27 @@ impl Keeper {
         if let Ok(Some(_)) = api.idle_mailboxes.read(root).await {
             return Ok(Standing::Kept);
         }
-        let Some(mailbox) = self.find(api, root, tip).await? else { return Ok(Standing::Nowhere) };
+        let mailbox = match self.find(api, root, tip).await {
+            Ok(Some(mailbox)) => mailbox,
+            origin => match if_there(self.peers.copy_of_mailbox(root).await)? {
+                Some(mailbox) => mailbox,
+                None if origin.is_err() && tip.is_inherited && api.predecessor.has_retired() => {
+                    return Ok(Standing::Forsaken);
+                }
+                None => return origin.map(|_| Standing::Nowhere),
+            },
+        };
         let path = self.folder.join(root.to_string());
         let written = blocking(move || files::replace(&path, &encode(&mailbox), files::PUBLIC));
         written.await.map(|()| Standing::Kept).map_err(|error| Code::Unavailable.because(error))
     }
 
-    /// Nothing, only if every source denies it.
+    /// From one of a few peers, or from where it began. Nothing, only if it is denied there.
     async fn find(&self, api: &Api, root: Digest, tip: Tip) -> Result<Option<Mailbox>, Problem> {
-        if let Ok(mailbox) = self.peers.hasty().idle_mailbox(root).await {
+        if let Ok(mailbox) = self.peers.hasty().copy_of_mailbox(root).await {
             return Ok(Some(mailbox));
         }
-        let origin = match self.old.as_ref().filter(|_| tip.is_inherited) {
+        match self.old.as_ref().filter(|_| tip.is_inherited) {
             // It stays until a quorum here has its copies, so it is asked also when it is overdue.
             Some(old) => Self::of_last_epoch(old, root, tip).await,
             None => {
@@ -191,11 +221,7 @@ impl Keeper {
                     .map_err(problems::missing);
                 Self::in_bundle(root, if_there(bundle)).await
             }
-        };
-        if let Ok(Some(_)) = origin {
-            return origin;
         }
-        if_there(self.peers.idle_mailbox(root).await)?.map_or(origin, |it| Ok(Some(it)))
     }
 
     async fn of_last_epoch(
@@ -256,17 +282,29 @@ pub async fn run(api: Weak<Api>) {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Purpose {
+    /// For a validator that seeks its own copy. A 410 then says only that this one has none yet.
+    #[serde(default)]
+    copy: bool,
+}
+
 /// The mailbox of an idle chain's newest final block, by the root in that block's header.
-#[utoipa::path(get, path = "/v1/mailboxes/{root}", params(("root" = Digest, Path)),
+#[utoipa::path(get, path = "/v1/mailboxes/{root}", params(("root" = Digest, Path), Purpose),
     responses((status = 200, description = "The mailbox, as the next block's envelope has it",
         body = Binary, content_type = "application/octet-stream")))]
 pub async fn idle_mailbox(
     State(api): State<Arc<Api>>,
     Path(root): Path<Digest>,
+    Query(Purpose { copy }): Query<Purpose>,
 ) -> Result<Response, Problem> {
     let read = api.limits.waits.take(1)?.hold(api.idle_mailboxes.read(root)).await?;
     let kept =
         read.map_err(|_| Code::Unavailable.because("this validator cannot read its disk"))?;
+    if kept.is_none() && !copy && api.idle_mailboxes.seeks(&*api.state()?, root) {
+        return Err(Code::Unavailable.because("this validator has not copied that mailbox yet"));
+    }
     let bytes = kept.ok_or_else(|| Code::NoRecord.because("this validator has no such mailbox"))?;
     send(&api.limits, bytes.into())
 }

@@ -4,11 +4,11 @@
 //! this epoch has no record, the old validators are asked, and their answers are verified as a client
 //! would. Their silence means "try again" until all that they kept has had its life.
 
-use super::heirlooms::Heirlooms;
+use super::heirlooms::{Heirlooms, idle_tips};
 use bytes::Bytes;
 use lattice_client::{Client, Error, past};
 use lattice_http::{Code, Problem, server::Permits, wire::BlockStatus};
-use lattice_protocol::{BlockId, ChainName, Proof, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Proof, Tip, ValidatorSet};
 use lattice_relay::State;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -36,6 +36,8 @@ pub enum Reach {
     Glance,
     /// The caller asks them itself.
     Alone,
+    /// The caller is a peer that wants only what this validator has.
+    Copy,
 }
 
 tokio::task_local! {
@@ -47,6 +49,7 @@ impl Reach {
         let has = |pair: &str| query.split('&').any(|it| it == pair);
         let waits = query.contains("wait_ms=") && !has("wait_ms=0");
         match () {
+            () if has("copy=true") => Self::Copy,
             () if has("alone=true") => Self::Alone,
             () if has("hint=true") && waits => Self::Glance,
             () => Self::Thorough,
@@ -86,6 +89,7 @@ impl Predecessor {
         if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(BlockStatus::ruled(&proof));
         }
+        self.unless_sought(|_, tip| tip.id == id)?;
         if Reach::now() == Reach::Glance {
             return Ok(BlockStatus::ruled(&self.ruling(id, own).await?));
         }
@@ -97,6 +101,7 @@ impl Predecessor {
         if let Some(proof) = self.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(proof);
         }
+        self.unless_sought(|_, tip| tip.id == id)?;
         match Reach::now() {
             Reach::Glance => self.ask(own, |old| glance(old, id)).await,
             _ => self.ask(own, |old| old.ruling(id)).await,
@@ -113,6 +118,7 @@ impl Predecessor {
         if let Some(proof) = self.tip_proof(is_it) {
             return Ok(proof);
         }
+        self.unless_sought(|chain, tip| (chain, tip.number) == (name, number))?;
         let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
         let arrived = || (self.state)().arrived_tips()?.get(name).copied();
         if chain.map(|chain| chain.tip).or_else(arrived).is_none_or(|tip| number > tip.number) {
@@ -136,6 +142,17 @@ impl Predecessor {
         carried.cloned().or_else(|| self.heirlooms.tip_proof(is_it))
     }
 
+    /// An idle chain's proof never expires. Once the old epoch is no longer asked, a validator that
+    /// has yet to fetch it cannot answer.
+    fn unless_sought(&self, is_it: impl Fn(&ChainName, &Tip) -> bool) -> Result<(), Problem> {
+        let state = (self.state)();
+        let is_sought = |(name, tip)| is_it(name, tip) && !self.heirlooms.is_lost(name);
+        if Reach::now() != Reach::Copy && self.has_retired() && idle_tips(&state).any(is_sought) {
+            return Err(Code::Unavailable.because("this validator is still fetching that proof"));
+        }
+        Ok(())
+    }
+
     async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
         own: Problem,
@@ -150,7 +167,7 @@ impl Predecessor {
         own: Problem,
         read: impl FnOnce(&'a Client) -> F,
     ) -> Result<T, Problem> {
-        let is_open = past::is_absent(own.code) && Reach::now() != Reach::Alone;
+        let is_open = past::is_absent(own.code) && !matches!(Reach::now(), Reach::Alone | Reach::Copy);
         let Some(client) = self.client.as_ref().filter(|_| is_open && !self.has_retired()) else {
             return Err(own);
         };

@@ -1,0 +1,57 @@
+//! Reads that reach an earlier epoch. Its client makes its own connections, so these use sockets.
+
+use axum::{
+    Json, Router,
+    http::Uri,
+    response::{IntoResponse, Response},
+};
+use lattice_client::{Client, Code, wire::Stage};
+use lattice_protocol::{Digest, PlaceWitness, StageProof, ValidatorSet};
+use lattice_relay::testing::{Net, chain};
+use std::{future::ready, sync::Arc};
+
+/// Gives the URL at which `answer` gets each path and query.
+async fn serve(answer: impl Fn(&str, &str) -> Response + Send + Sync + 'static) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, answer) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(answer));
+    let handler = move |uri: Uri| ready(answer(uri.path(), uri.query().unwrap_or_default()));
+    tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(handler)));
+    url
+}
+
+/// Bug 1640.
+#[tokio::test]
+async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
+    let mut old = Net::new(4, 1);
+    let [parent, _] = [(); 2].map(|()| old.include(&chain(0)));
+    let accuse = |one| old.votes(one, &[(parent, lattice_protocol::Verdict::Invalid)]);
+    let ended = old.step(&Vec::from_iter((0..3).map(accuse)));
+    let kind = lattice_protocol::RulingKind::Orphaned;
+    let at = ended.ruled.iter().position(|it| it.ruling.kind == kind).unwrap();
+    let truth = StageProof {
+        header: ended.ruled[at].header.body.clone(),
+        place: ended.ruled[at].place(),
+        witness: PlaceWitness::Ruling(Box::new(old.proof(&ended, at))),
+    };
+    let new = old.hand_over(&old.charter(0..0, &[None; 4], old.validator_set.params().clone()));
+    let fresh = new.child(&chain(0), new.header(&chain(0), 7).tip(), 7);
+    let (headers, mut genesis) = ([truth.header.clone(), fresh], new.validator_set.genesis().clone());
+    let [orphan, fresh] = headers.clone().map(|it| it.id());
+
+    let earlier = serve(move |path, _| match path.contains(&orphan.to_string()) {
+        true => Json(&truth).into_response(),
+        false => Code::UnknownBlock.because("no").into_response(),
+    });
+    let later = serve(move |path, query| {
+        match headers.iter().find(|it| path.contains(&it.id().to_string())) {
+            Some(header) => Json(new.stage_proof_for(query, header, None)).into_response(),
+            None => Json(Digest::ZERO).into_response(),
+        }
+    });
+    let (earlier, later) = (earlier.await, later.await);
+    genesis.follows.as_mut().unwrap().predecessor_apis = vec![earlier; 4];
+    genesis.validators.iter_mut().for_each(|it| it.api.clone_from(&later));
+    let client = Client::new(ValidatorSet::new(genesis).unwrap());
+    assert_eq!(client.block(orphan).await.unwrap().stage, Stage::Orphaned);
+    assert_eq!(client.block(fresh).await.unwrap().stage, Stage::Received);
+}
