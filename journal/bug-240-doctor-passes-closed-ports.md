@@ -8,6 +8,8 @@
 
 **What was not chosen.** Failing a validator with fewer checkers than the genesis states would fail nearly every default network, for something that its operator cannot change. That stays a warning.
 
-**What is left.** No such count exists for the API, so a firewall in front of it can pass, and a NAT that does not turn calls back fails.
+**The API** has no such count, so a firewall in front of it passed, and a NAT that does not turn calls back failed. Counting its callers would say nothing behind a proxy, or in a quiet network.
+So the doctor has up to 31 others call it, at `/v1/doctor/reaches/{index}`, and goes by most of them. Each calls only that validator's URL, at most every 5 s.
+One that cannot verify the certificate, or is of version 2, has no voice. The case `doctors_eyes` failed both ways before.
 
 **The tests.** `the_doctor_fails_closed_ports_and_checkers_without_cores`, and one in `doctor/inbound.rs`.

@@ -6,6 +6,9 @@
 
 **What was not chosen.** The first fix went by `Accept` alone, which the standard does not demand. Answering 200 to everybody and waiting would hide the outage from programs that change servers on a 503, and would hold a place for each.
 
-**What is left.** A connection beyond the server's 2,048 is refused before its request is read. A proxy's own 502 also ends an EventSource, unless it is set up as `deploy/nginx.conf` is.
+We also believed that a connection beyond the server's 2,048 got a 429. It never does: another gives way, and a closed stream is called again.
+`a_connection_beyond_the_limit_is_served` shows that, and the code for that 429 is gone.
+
+**What is left.** A proxy's own 502 ends an EventSource, unless it is set up as `deploy/nginx.conf` is. No server of ours takes part in that answer.
 
 **The tests** are in `cli/tests/edge/event_source.rs`.

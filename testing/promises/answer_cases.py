@@ -1,17 +1,22 @@
 """Every route, from one table, in each state in which a server could say no too soon. cases.py runs them."""
 
 import http.client
+import json
 import shutil
+import subprocess
+import sys
 import threading
 from dataclasses import dataclass, field
+from pathlib import Path
 from time import monotonic, sleep
 from typing import Any, Callable
 
 import changes
 import signer
 from acts import bring_back, each
+from fixes import move_api
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
-from net import Net, Server, at_once
+from net import HERE, Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
 
 NOT_NOW = (0, 429, 503)
@@ -44,7 +49,9 @@ class Probe:
     def is_answered(self, net: Net, server: Server) -> bool:
         status, body = self.send(net, server)
         words = self.words.encode() if isinstance(self.words, str) else self.words
-        is_right = status == self.status and words in body
+        # That claims less than "unknown", and is as true of a block that never was.
+        has_no_record = words == b"unknown-block" and b'"code":"no-record"' in body
+        is_right = status == self.status and words in body or has_no_record
         assert is_right or status in NOT_NOW, f"{server.name} answers {self.path} with {status} {body[:400]!r}"
         return is_right
 
@@ -89,6 +96,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
         "get /v1/mailboxes/{root}": [Probe(f"/v1/mailboxes/{header['mail']['mailbox']}", "shop")],
         "get /v1/admission": [Probe("/v1/admission", "stale", 409, headers=rival)],
         "get /v1/change/barred": [Probe(f"/v1/change/barred?chain=bank&block={own}", "false")],
+        "get /v1/doctor/reaches/{index}": [Probe("/v1/doctor/reaches/1")],
         "get /v1/relay/headers": [Probe("/v1/relay/headers?from=1000000", "[]")],
         "get /v1/relay/{height}": [Probe("/v1/relay/1000000", "unknown-block", 404)],
         "post /v1/chains/{name}/blocks": [Probe(f"/v1/chains/bank/blocks?parent={ZERO}&wait=final", own, body=bundle)],
@@ -98,7 +106,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
     table |= {f"get /v1/{route}": [Probe(f"/v1/{route}", "[]")] for route in ("disputes", "offences")}
     # These tell only of the server or its epoch, and deny nothing.
     plain = "status validators events checks genesis change change/opening change/handover change/earlier"
-    plain += " change/inherited change/locations change/genesis"
+    plain += " change/inherited change/locations change/genesis doctor/compiler"
     for path in ["/healthz", "/readyz", "/metrics", "/openapi.json", *(f"/v1/{it}" for it in plain.split())]:
         table[f"get {path}"] = [Probe(path)]
     # What is signed reaches these through the gateways and the commands. No client goes by one refusal.
@@ -212,4 +220,57 @@ def idle_routes(net: Net) -> bool:
     return all(server.whole() for server in new)
 
 
-CASES = every_route, idle_routes
+def doctors_eyes(net: Net) -> bool:
+    """The doctor judges the API as other machines see it, and the compiler as its validator does (bugs 240 and 1647)."""
+    begin(net)
+    own, others = net.v[0], net.v[1:]
+
+    def grade(check: str) -> Any:
+        line = [net.program, "doctor", "--json", "--config", own.home / "config.toml"]
+        report = json.loads(subprocess.run(line, capture_output=True, timeout=100).stdout)
+        [found] = [it for it in report["findings"] if it["check"] == check]
+        print(found)
+        return found["grade"]
+
+    def hide_from(blind: list[Server]) -> Any:
+        for server in net.v:
+            port = 17000 if server in blind else own.port
+            (server.home / "genesis.json").write_text(Path(net.genesis).read_text().replace(f':{own.port}"', f':{port}"'))
+        each(Server.kill, net.v)
+        bring_back(net.v)
+        return grade("api")
+
+    grades = [hide_from(others), hide_from([own]), hide_from([]), grade("workers")]
+    own.kill()
+    own.command = [sys.executable, str(HERE / "no_new_code.py"), *own.command]
+    bring_back([own])
+    return [*grades, grade("workers")] == ["fail", "warn", "ok", "ok", "warn"]
+
+
+def status_in_an_outage(net: Net) -> bool:
+    """`lattice status` gives the age as of its answer, and does not wait for a quorum that is not there (bug 1641)."""
+    begin(net)
+    for strike in (Server.pause, Server.kill):
+        each(strike, net.v[:2])
+        began = monotonic()
+        got = net.cli("status")["got"]
+        print(f"after {(took := monotonic() - began):.1f} s, the newest relay block is {got['relay_age_s']} s old")
+        assert got["relay_age_s"] > took / 2 and len(got["validators"]["silent"]) == 2
+        each(Server.kill, net.v[:2])
+        bring_back(net.v)
+    return True
+
+
+def hidden_quorum(net: Net) -> bool:
+    """A gateway that reaches too few validators names that cause, and does not advise a risk (bug 1641)."""
+    begin(net)
+    net.register("a")
+    (gateway := net.gateway("a")).wipe()
+    for server in net.v[:2]:
+        move_api(server)
+    gateway.start()
+    said = until("it waits for lists", lambda: (it := Probe("/readyz").send(net, gateway)[1]).count(b"to list") and it)
+    return b"--force-block" not in bytes(said) and b"lattice status" in bytes(said)
+
+
+CASES = every_route, idle_routes, doctors_eyes, status_in_an_outage, hidden_quorum

@@ -34,6 +34,24 @@ impl Client {
         self.hand_in_watched(to, header, None, backers, bundle, || ()).await
     }
 
+    /// Whether the proxies of a third and one turn this bundle away. Backers are too few to tell in a
+    /// large network. All are asked at most once in a while, since lying backers can bring that about.
+    pub(crate) async fn is_walled_off(&self, header: &SignedHeader, bundle: &Bytes) -> bool {
+        let mut last = self.0.wall.lock().await;
+        if last.is_none_or(|(at, _)| at.elapsed() > self.0.config.avoid_time) {
+            let mut refusals = 0;
+            let judge = |answer: Result<_, Error>| {
+                refusals += usize::from(answer.is_err_and(|it| it.is_a_proxys_refusal()));
+                (refusals >= self.certain()).then_some(bundle.len())
+            };
+            // With no backers named, a validator refuses it unread.
+            let ask = |at| self.hand_in(at, header, &[], bundle.clone());
+            let too_long = self.survey(self.certain(), ask, judge).await;
+            *last = Some((tokio::time::Instant::now(), too_long));
+        }
+        last.and_then(|(_, too_long)| too_long).is_some_and(|bytes| bundle.len() >= bytes)
+    }
+
     /// Calls `heard` at each sign of life.
     pub(crate) async fn hand_in_watched(
         &self,

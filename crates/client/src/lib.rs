@@ -93,6 +93,8 @@ struct Shared {
     turns: sizes::Turns,
     /// A tick whose certificates were recent, and when that was asked.
     recent_tick: Mutex<Option<(u64, Instant)>>,
+    /// When all were last offered a bundle, and its length if a third and one turned it away.
+    wall: tokio::sync::Mutex<Option<(Instant, Option<usize>)>>,
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
@@ -126,6 +128,7 @@ impl Client {
             surveying: Semaphore::new(config.survey_sockets),
             turns: sizes::Turns::new(validator_set.thresholds().size()),
             recent_tick: Mutex::default(),
+            wall: Default::default(),
             validator_set,
             http: http(),
             reads: pool(),

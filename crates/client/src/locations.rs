@@ -2,13 +2,13 @@
 //! pass that on.
 
 use crate::{
-    Client, blocking,
+    Client, Error, blocking,
     remote::{carry, parse, read},
-    resolver::{Resolver, host_of},
+    resolver::{Resolver, host_of, spelled_ip},
 };
 use futures::{StreamExt, stream};
 use lattice_names::Reach;
-use lattice_protocol::{Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{Genesis, Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
 use reqwest::{Method, Url};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
@@ -24,6 +24,7 @@ pub(crate) struct Locations {
     signed: BTreeMap<ValidatorIndex, Signed<Location>>,
     asked: Option<Instant>,
     reach: Option<Arc<Reach>>,
+    mesh_reach: Option<Arc<Reach>>,
 }
 
 impl Client {
@@ -84,6 +85,9 @@ impl Client {
             if let Some(member) = member.filter(|it| is_refused(&it.api)) {
                 body.api.clone_from(&member.api);
             }
+            if let Some(member) = member.filter(|_| !self.may_follow_in_mesh(&body.address)) {
+                body.address.clone_from(&member.address);
+            }
             let mut locations = self.0.locations.lock();
             if is_new(&locations.known, &body) {
                 locations.signed.insert(body.validator, signed);
@@ -100,6 +104,30 @@ impl Client {
         };
         let reach = self.0.locations.lock().reach.get_or_insert_with(new).clone();
         Url::parse(api).is_ok_and(|url| Resolver::expect_within(&url, &reach))
+    }
+
+    /// The same for the `address` at which validators call each other.
+    pub fn may_follow_in_mesh(&self, address: &str) -> bool {
+        let members = self.validator_set().genesis().validators.iter();
+        let new = || Reach::new(members.map(|it| it.address.clone()));
+        let reach = self.0.locations.lock().mesh_reach.get_or_insert_with(new).clone();
+        spelled_ip(address).is_none_or(|ip| reach.has(ip))
+    }
+
+    /// The same validators, with those who have moved where a third and one's genesis files have them.
+    /// This client's own file may have been saved after the moves.
+    pub async fn before_moves(&self) -> Result<Arc<ValidatorSet>, Error> {
+        let movers = &Vec::from_iter(self.0.locations.lock().known.keys().copied());
+        let ask = async |at| {
+            let members = self.get::<Genesis>(at, "/v1/change/genesis").await?.validators;
+            let places = (0..=ValidatorIndex::MAX)
+                .zip(members)
+                .map(|(index, it)| (index, (it.address, it.api)));
+            Ok(Vec::from_iter(places.filter(|(index, _)| movers.contains(index))))
+        };
+        let places =
+            if movers.is_empty() { Vec::new() } else { self.agreed(self.certain(), ask).await? };
+        Ok(self.validator_set().at(places.into_iter()))
     }
 
     /// The newest location that it has of each validator that has moved.
@@ -151,5 +179,23 @@ fn a_mover_in_a_public_network_has_nobody_call_their_own_machine() {
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
         let request = client.request(Method::GET, 1, "/healthz").build().unwrap();
         assert_eq!(request.url().as_str(), "http://203.0.113.1/healthz");
+    }
+}
+
+/// Bug 1644.
+#[cfg(test)]
+#[test]
+fn a_saved_genesis_has_no_mesh_address_that_validators_would_not_follow() {
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let (first, api) = ("203.0.113.1:1", "http://203.0.113.1");
+    let client =
+        Client::new(net.validator_set.at((0..4).map(|at| (at, (first.into(), api.into())))));
+    for (number, address) in
+        (1..).zip(["127.0.0.1:1", "localhost:1", "10.0.0.1:1", "203.0.113.2:1"])
+    {
+        let place = Location { validator: 1, number, address: address.into(), api: api.into() };
+        client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
+        let saved = client.at_known_locations();
+        assert_eq!(saved.member(1).unwrap().address, if number < 4 { first } else { address });
     }
 }

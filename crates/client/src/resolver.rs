@@ -83,6 +83,14 @@ pub fn host_of(url: &Url) -> String {
     format!("{}:0", url.host_str().unwrap_or_default())
 }
 
+/// What `host:port` stands for, if that takes no name server.
+pub fn spelled_ip(address: &str) -> Option<IpAddr> {
+    match address.to_ascii_lowercase().starts_with("localhost:") {
+        true => Some(Ipv4Addr::LOCALHOST.into()),
+        false => Address::new(address.to_owned()).ip(),
+    }
+}
+
 pub struct Resolver;
 
 impl Resolver {
@@ -96,11 +104,7 @@ impl Resolver {
     /// The same for a URL that nobody has reviewed. Returns whether it may be called. A new name may,
     /// since it will resolve only within `reach`.
     pub fn expect_within(url: &Url, reach: &Arc<Reach>) -> bool {
-        let ip = match url.domain() {
-            Some("localhost") => Some(Ipv4Addr::LOCALHOST.into()),
-            _ => Address::new(host_of(url)).ip(),
-        };
-        if ip.is_some_and(|ip| !reach.has(ip)) {
+        if spelled_ip(&host_of(url)).is_some_and(|ip| !reach.has(ip)) {
             return false;
         }
         if let Some(name) = url.domain() {

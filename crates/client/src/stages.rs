@@ -6,7 +6,9 @@ use crate::{
     sizes::Size,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Digest, Header, OpenPlace, PlaceWitness, StageProof, ValidatorIndex};
+use lattice_protocol::{
+    BlockId, Digest, Header, OpenPlace, PlaceWitness, StageProof, ValidatorIndex,
+};
 use parking_lot::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -42,7 +44,9 @@ impl Client {
         };
         let answer = self.in_any_epoch(read, past::inherited).await;
         match (answer.as_ref().err().and_then(Error::code), unincluded.lock().take()) {
-            (Some(Code::Expired), Some((epoch, _))) if epoch < self.validator_set().epoch() => answer,
+            (Some(Code::Expired), Some((epoch, _))) if epoch < self.validator_set().epoch() => {
+                answer
+            }
             (Some(code), Some((_, status))) if past::is_absent(code) => Ok(status),
             _ => answer,
         }

@@ -70,6 +70,14 @@ impl Client {
         Ok(blocking(move || describes(&validator_set, &header, &bundle)).await)
     }
 
+    /// Whether the final block of `proof` is known to be a rival of block `id`, and not its twin.
+    pub(crate) async fn has_lost(&self, id: BlockId, proof: &Proof) -> bool {
+        let Ok(header) = self.hasty().header_of(id).await else { return false };
+        (&header.chain, header.number) == (&proof.header.chain, proof.header.number)
+            && header != proof.header
+            && Box::pin(self.is_twin(&header, proof)).await == Ok(false)
+    }
+
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
     pub async fn wait_arrival(self, chain: &ChainName) -> Crossing {
         tokio::select! {

@@ -192,3 +192,54 @@ async fn an_answer_that_ends_its_connection_comes_whole_through_a_busy_socket() 
         assert!(all.ends_with(&answer), "{header}: only {} bytes came", all.len());
     }
 }
+
+async fn ask(stream: &mut tokio::net::TcpStream, method: &str) {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    stream.write_all(format!("{method} / HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\r\n\r\n") {
+        assert_ne!(stream.read_buf(&mut answer).await.unwrap(), 0);
+    }
+    assert!(answer.starts_with(b"HTTP/1.1 200"), "{}", answer.escape_ascii());
+}
+
+/// It answers everything with 200.
+async fn plain_server(reads_per_second: u32) -> std::net::SocketAddr {
+    use lattice_http::server::{Door, serve};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, reads_per_second) =
+        (listener.local_addr().unwrap(), reads_per_second.try_into().ok());
+    let router = axum::Router::new().fallback(async || ());
+    tokio::spawn(serve(Door { listener, tls: None, reads_per_second }, router));
+    address
+}
+
+/// Bug 1642. A slow machine only makes this easier to pass.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_flood_of_posts_is_slowed_and_none_is_refused() {
+    let (address, began) = (plain_server(1).await, std::time::Instant::now());
+    let flood = async |_| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        for _ in 0..100 {
+            ask(&mut stream, "POST").await;
+        }
+    };
+    futures::future::join_all((0..20).map(flood)).await;
+    assert!(began.elapsed().as_millis() > 1900, "2,000 took {:?}", began.elapsed());
+}
+
+/// Bug 317. Any other status would end an EventSource for good.
+#[tokio::test]
+async fn a_connection_beyond_the_limit_is_served() {
+    let (address, mut open) = (plain_server(0).await, Vec::new());
+    // Both ends are in this process, and the server takes a quarter of its files at most.
+    let files = rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    for _ in 0..(files / 4).min(2048) + 20 {
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        ask(&mut stream, "GET").await;
+        open.push(stream);
+    }
+}

@@ -91,6 +91,11 @@ impl Config {
         Self::load_with(path, |name| std::env::var(name).ok())
     }
 
+    /// For writing it again in the same folder.
+    pub fn as_spelled(path: &Path) -> anyhow::Result<Self> {
+        Ok(toml::from_str(&files::read_text(path)?)?)
+    }
+
     /// [`Self::load`], with `variable` as the environment.
     pub fn load_with(
         path: &Path,

@@ -116,7 +116,9 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     let (mut registrar, mut following) = (gather.registrar, None);
     if let Some(first) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
         let runtime = tokio::runtime::Runtime::new()?;
-        let old = runtime.block_on(follows::locate(Client::new(first.clone())))?;
+        let client = Client::new(first.clone());
+        let old = runtime.block_on(follows::locate(&client))?;
+        let served = runtime.block_on(client.before_moves()).unwrap_or(first.clone());
         if !old.has_version(format::PLAN.version) {
             eprintln!(
                 "the genesis rises to version {}, so upgrade every validator and gateway first",
@@ -128,7 +130,7 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
         following = Some(runtime.block_on(gather.follows.seat(&old, &mut cards))?);
         for card in &cards {
             ensure!(
-                !card.is_outdated(&first, &old),
+                !card.is_outdated(&first, &old) && !card.is_outdated(&served, &old),
                 "{} has moved since its card was made; its owner can print another with \
                  `lattice keygen --show`",
                 card.identity

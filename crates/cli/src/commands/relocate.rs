@@ -4,7 +4,6 @@ use super::keygen::{host_and_port, url};
 use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
-use lattice_names::{Address, Reach};
 use lattice_node::{Config, Identity, read_genesis};
 use lattice_protocol::{Change, Location, Signed};
 use lattice_relay::Rejection;
@@ -59,10 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Clients judge a URL by the other URLs, and validators an address by the other addresses.
 fn is_followed(client: &Client, wish: &Location) -> bool {
-    let members = &client.validator_set().genesis().validators;
-    let mesh = Reach::new(members.iter().map(|it| it.address.clone()));
-    client.may_follow(&wish.api)
-        && Address::new(wish.address.clone()).ip().is_none_or(|ip| mesh.has(ip))
+    client.may_follow(&wish.api) && client.may_follow_in_mesh(&wish.address)
 }
 
 /// Goes on, through any outage, until a third and one show the location.

@@ -23,7 +23,10 @@ fn no_new_server_calls_a_block_final_that_was_left_behind() {
     use_free_ports(site);
     site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
     let _new = start_successor(site, 4);
-    site.run(&format!("old chain limits {OLD} --key old/registrar.key busy --fuel 9000000 --from 2"));
+    site.run(&format!(
+        "old chain limits {OLD} --key old/registrar.key busy --fuel 9000000 --from 2"
+    ));
+    site.run(&format!("old chain resume {OLD} --key old/registrar.key busy"));
     let left = submit();
 
     let (_gateway, url) = site.gateway("new", NEW);

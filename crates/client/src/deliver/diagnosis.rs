@@ -48,7 +48,12 @@ impl Client {
     async fn by_parent(&self, header: &Header) -> Option<Undelivered> {
         let number = header.number.checked_sub(1).filter(|&number| number > 0)?;
         match self.hasty().final_block(&header.chain, number).await {
-            Ok(proof) => against_final(header, proof)?.err(),
+            Ok(proof) => match against_final(header, proof.clone())?.err()? {
+                Undelivered::Undetermined(_) if self.has_lost(header.parent, &proof).await => {
+                    Some(Undelivered::Orphaned)
+                }
+                why => Some(why),
+            },
             Err(error) if error.code() == Some(Code::Expired) => {
                 let tip = self.polling().certain_chain(&header.chain).await.ok()?.finalized;
                 let why = "the chain's final tip is not its parent, and that proof has expired";

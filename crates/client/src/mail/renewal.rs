@@ -79,7 +79,9 @@ impl Client {
         }
         match self.idle_mailbox(tip.header.mailbox().ok_or_else(|| gone(tip))?).await {
             Err(error) if error.is_lasting() => Err(gone(tip)),
-            mailbox => mailbox?.source(to, Finality::of_block(tip.clone())).ok_or_else(|| gone(tip)),
+            mailbox => {
+                mailbox?.source(to, Finality::of_block(tip.clone())).ok_or_else(|| gone(tip))
+            }
         }
     }
 

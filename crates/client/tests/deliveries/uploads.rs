@@ -149,7 +149,9 @@ async fn a_backer_is_replaced_during_a_slow_upload_only_if_it_is_frozen() {
 
 #[tokio::test(start_paused = true)]
 async fn proxies_end_a_delivery_only_if_they_leave_no_two_backers_and_are_not_all_liars() {
-    for (validators, limited, ends) in [(10, 9, true), (10, 8, false), (31, 10, false)] {
+    for (validators, limited, ends) in
+        [(10, 9, true), (10, 8, false), (31, 10, false), (100, 34, true), (100, 33, false)]
+    {
         let network = Network::new(validators, "validators");
         let client = network.client(move |request: Request| async move {
             match request.path() == ["hand-in"] && request.to < limited {

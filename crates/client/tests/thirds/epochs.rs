@@ -5,8 +5,11 @@ use axum::{
     http::Uri,
     response::{IntoResponse, Response},
 };
-use lattice_client::{Client, Code, wire::Stage};
-use lattice_protocol::{Digest, PlaceWitness, StageProof, ValidatorSet};
+use lattice_client::{
+    Client, Code, Draft, Undelivered,
+    wire::{BlockStatus, ChainInfo, Stage},
+};
+use lattice_protocol::{Digest, Header, PlaceWitness, StageProof, ValidatorSet};
 use lattice_relay::testing::{Net, chain};
 use std::{future::ready, sync::Arc};
 
@@ -35,7 +38,8 @@ async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
     };
     let new = old.hand_over(&old.charter(0..0, &[None; 4], old.validator_set.params().clone()));
     let fresh = new.child(&chain(0), new.header(&chain(0), 7).tip(), 7);
-    let (headers, mut genesis) = ([truth.header.clone(), fresh], new.validator_set.genesis().clone());
+    let (headers, mut genesis) =
+        ([truth.header.clone(), fresh], new.validator_set.genesis().clone());
     let [orphan, fresh] = headers.clone().map(|it| it.id());
 
     let earlier = serve(move |path, _| match path.contains(&orphan.to_string()) {
@@ -54,4 +58,38 @@ async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
     let client = Client::new(ValidatorSet::new(genesis).unwrap());
     assert_eq!(client.block(orphan).await.unwrap().stage, Stage::Orphaned);
     assert_eq!(client.block(fresh).await.unwrap().stage, Stage::Received);
+}
+
+/// Bug 520.
+#[tokio::test]
+async fn a_losers_child_is_orphaned_also_if_the_winner_has_the_same_head() {
+    let mut old = Net::new(4, 1);
+    let mut new = old.hand_over(&old.charter(0..4, &[], old.validator_set.params().clone()));
+    let serial = new.include(&chain(0));
+    let ended = new.approve(serial);
+    let proof = new.validator_set.linked(new.proof(&ended, 0));
+    let twin = Header { cpu_ms: Some(5), ..proof.header.clone() };
+    let loser = Header { bundle_bytes: twin.bundle_bytes + 1, ..twin.clone() };
+    let info = ChainInfo { backers: vec![0, 1, 2], ..new.state.chain(&chain(0)).unwrap().info() };
+    let parents = [twin.clone(), loser.clone()];
+    let url = serve(move |path, _| {
+        match parents.iter().find(|it| path.ends_with(&it.id().to_string())) {
+            Some(parent) => Json(BlockStatus::new(parent, Stage::Received)).into_response(),
+            None if path.ends_with("/final/1") => Json(&proof).into_response(),
+            None if path.ends_with(chain(0).as_str()) => Json(&info).into_response(),
+            None if path.ends_with("hand-in") => Code::WrongParent.because("no").into_response(),
+            None => Code::NotFinal.because("no").into_response(),
+        }
+    });
+    let url = url.await;
+    let client =
+        Client::new(new.validator_set.at((0..4).map(|at| (at, (String::new(), url.clone())))));
+    let end = async |parent: Header| {
+        let header = new.sign(new.child(&chain(0), parent.tip(), 0));
+        let bundle = vec![0; header.body.bundle_bytes as usize].into();
+        let draft = Draft { header, bundle, chain_updates: None, key: None };
+        client.deliver(&draft, |_| ()).await.unwrap_err()
+    };
+    assert!(matches!(end(twin).await, Undelivered::Undetermined(_)));
+    assert_eq!(end(loser).await, Undelivered::Orphaned);
 }

@@ -1,9 +1,9 @@
 //! Asking a quorum which of the chain's blocks they hold.
 
 use super::RETRY;
-use crate::{Gateway, ledger::waits_for};
+use crate::Gateway;
 use futures::{StreamExt, stream::FuturesUnordered};
-use lattice_client::{Client, wire::ChainInfo};
+use lattice_client::{Client, Code, wire::ChainInfo};
 use lattice_protocol::{BlockId, SignedHeader, ValidatorIndex};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
@@ -30,8 +30,9 @@ impl Gateway {
             );
             return Vec::new();
         }
-        let lists = "a quorum of validators with whole disks to list the blocks that they hold";
-        self.change(|ledger| ledger.terms = Err(waits_for(lists, next)));
+        let why = "the gateway waits for a quorum of validators with whole disks to list the blocks \
+                   that they hold; `lattice status` names those that do not answer";
+        self.change(|ledger| ledger.terms = Err(Code::NotSynced.because(why)));
         let (own, earlier) =
             tokio::join!(self.list_held(&self.client, terms), self.list_earlier(terms));
         self.change(|ledger| ledger.earlier = earlier);

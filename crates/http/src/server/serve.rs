@@ -22,7 +22,6 @@ use hyper_util::{
 use std::{
     convert::Infallible,
     future::poll_fn,
-    io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     num::NonZeroU32,
     sync::Arc,
@@ -148,15 +147,8 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let permit = match permits.take_for(caller, 1) {
-            Ok(permit) => Arc::new(permit),
-            // Saying why would take a handshake.
-            Err(_) if tls.is_some() => continue,
-            Err(problem) => {
-                let _ = turn_away(stream, &problem);
-                continue;
-            }
-        };
+        // Another connection gives way, since only half of them can be reserved.
+        let Ok(permit) = permits.take_for(caller, 1).map(Arc::new) else { continue };
         let _ = stream.set_nodelay(true);
         let life = greet(transport(stream), tls.clone(), router.clone(), caller, permit.clone());
         connections.spawn(CALLER.scope(caller, async move { drop(permit.hold(life).await) }));
@@ -226,11 +218,6 @@ async fn converse(
         Err(_) => return,
     }
     linger(stream).await;
-}
-
-/// Says why, as far as that is possible without keeping the connection.
-fn turn_away(stream: TcpStream, problem: &Problem) -> std::io::Result<()> {
-    stream.into_std()?.write_all(last_answer(problem).as_bytes())
 }
 
 /// A problem as it goes over a connection that is then closed.

@@ -20,6 +20,7 @@ mod problems;
 mod reads;
 mod records;
 mod stage_proof;
+mod trials;
 mod waiting;
 
 pub(crate) use heirlooms::Heirlooms;
@@ -56,6 +57,7 @@ struct Api {
     predecessor: predecessor::Predecessor,
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
+    trials: trials::Trials,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
     /// Anyone may send a chain update or a candidate, so checking them gets one core at most.
@@ -100,6 +102,8 @@ struct Api {
         records::relay_headers,
         records::relay_block,
         records::genesis,
+        trials::reaches,
+        trials::compiler,
         change::change,
         change::send_change,
         change::opening,
@@ -120,6 +124,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     let peers = validator_set.opening().map(|_| lattice_client::Client::new(validator_set.clone()));
     let old = peers.as_ref().and_then(|peers| peers.predecessor());
     let api = Arc::new(Api {
+        trials: trials::Trials::new(validator_set.thresholds().size()),
         predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
         validator,
         metrics,
@@ -165,6 +170,8 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/relay/headers", get(records::relay_headers))
         .route("/v1/relay/{height}", get(records::relay_block))
         .route("/v1/genesis", get(records::genesis))
+        .route("/v1/doctor/reaches/{index}", get(trials::reaches))
+        .route("/v1/doctor/compiler", get(trials::compiler))
         .route("/v1/change", get(change::change).post(change::send_change))
         .route("/v1/change/opening", get(change::opening))
         .route("/v1/change/barred", get(change::barred))

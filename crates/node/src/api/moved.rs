@@ -44,7 +44,7 @@ fn life(path: &str) -> Life {
     match Vec::from_iter(route.split('/'))[..] {
         ["blocks", _, "header"] | ["chains", _, "held"] | ["change" | "relay", ..] => Life::Lasting,
         ["status" | "genesis" | "validators" | "disputes" | "offences"] => Life::Lasting,
-        ["events" | "checks" | "explorer"] | ["mailboxes", _] => Life::Lasting,
+        ["events" | "checks" | "explorer"] | ["mailboxes", _] | ["doctor", ..] => Life::Lasting,
         ["blocks", _] => Life::Status,
         ["blocks", _, _] | ["blocks", _, "letters", _] | ["chains", _, "final", _] => Life::Found,
         _ => Life::Ends,

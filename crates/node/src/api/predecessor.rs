@@ -167,7 +167,8 @@ impl Predecessor {
         own: Problem,
         read: impl FnOnce(&'a Client) -> F,
     ) -> Result<T, Problem> {
-        let is_open = past::is_absent(own.code) && !matches!(Reach::now(), Reach::Alone | Reach::Copy);
+        let is_open =
+            past::is_absent(own.code) && !matches!(Reach::now(), Reach::Alone | Reach::Copy);
         let Some(client) = self.client.as_ref().filter(|_| is_open && !self.has_retired()) else {
             return Err(own);
         };

@@ -1,6 +1,9 @@
 //! Whether validators and clients find this validator at its addresses in the genesis.
 
-use super::{Finding, Grade, Http, own_url, peers::Calls};
+use super::{
+    Finding, Grade, Http, own_url,
+    peers::{Calls, some_urls},
+};
 use crate::Config;
 use lattice_http::wire::{GENESIS_HEADER, ValidatorStatus};
 use lattice_protocol::{MAX_BUNDLE_BYTES, Member, ValidatorIndex, ValidatorSet};
@@ -19,8 +22,18 @@ pub async fn examine(
     };
     let Member { address, api, .. } = &validator_set.genesis().validators[usize::from(me)];
     let Some(own) = own_status(local, &own_url(config)).await else { return Vec::new() };
-    let way_in = if own_status(http, api).await.is_some() {
+    let (from_here, [yes, no]) =
+        tokio::join!(own_status(http, api), callers(validator_set, me, http));
+    let way_in = if from_here.is_some() && no > yes {
+        let found =
+            format!("it answers at {api} from here, but not to {no} of {} validators", yes + no);
+        Finding::new("api", Grade::Fail, found, "open that port in the firewall and the NAT")
+    } else if from_here.is_some() {
         largest_bundle(api, http).await
+    } else if yes > no {
+        let found =
+            format!("it answers at {api} to {yes} of {} validators, but not from here", yes + no);
+        Finding::new("api", Grade::Warn, found, "try a body of 10 MiB from another machine")
     } else if api.starts_with("https://")
         && let Err(error) = http.0.get(api).send().await
     {
@@ -36,6 +49,14 @@ pub async fn examine(
         Finding::new("api", Grade::Fail, found, advice)
     };
     vec![mesh(address, me, calls, own.peers), way_in]
+}
+
+/// How many of some other validators reach this one's API, and how many do not.
+async fn callers(validator_set: &ValidatorSet, me: ValidatorIndex, http: &Http) -> [usize; 2] {
+    let path = &format!("/v1/doctor/reaches/{me}");
+    let others = some_urls(validator_set).filter(|(index, _)| *index != me);
+    let said = futures::future::join_all(others.map(|(_, url)| http.json(url, path))).await;
+    [true, false].map(|word| said.iter().filter(|it| **it == Some(word)).count())
 }
 
 /// The validator refuses this hand-in for its missing header, but a proxy may for its size.

@@ -12,6 +12,7 @@ mod workers;
 
 pub use metrics::Metrics;
 pub use votes::SYMPTOMS;
+pub(crate) use workers::why_interpreted;
 
 use crate::{Config, Identity, read_genesis};
 use lattice_http::wire::{ChainInfo, NodeStatus};
@@ -96,7 +97,8 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &local)));
     findings.extend(tcp::examine());
     let fault = runtime.block_on(local.status(&own)).and_then(|it| it.validator?.workers_fault);
-    findings.extend(lattice_sandbox::Sandbox::own().map(|own| workers::examine(own, fault)));
+    let trial = runtime.block_on(local.json(&own, "/v1/doctor/compiler"));
+    findings.extend(lattice_sandbox::Sandbox::own().map(|own| workers::examine(own, fault, trial)));
     // Last, so that the validator is not judged under the doctor's own load.
     findings.push(disk::sync_time(&config.data, &validator_set));
     findings.push(disk::space(&config.data, &validator_set, chains));

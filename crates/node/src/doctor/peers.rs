@@ -12,7 +12,7 @@ use std::{
 use tokio::time::timeout;
 
 const AT_ONCE: usize = 128;
-const CLOCKS_ASKED: usize = 31;
+const ASKED: usize = 31;
 /// Voters refuse a relay block that is more than a second ahead of them.
 const CLOCK_LIMIT_MS: u64 = 1000;
 
@@ -50,11 +50,15 @@ async fn connect(address: &str) -> Option<Duration> {
     timeout(TIMEOUT, sockets::connect(address)).await.ok()?.ok().map(|_| began.elapsed())
 }
 
+pub fn some_urls(validator_set: &ValidatorSet) -> impl Iterator<Item = (ValidatorIndex, &str)> {
+    let asked = validator_set.thresholds().draw(&Digest(rand::random()), ASKED).into_iter();
+    asked.filter_map(|index| Some((index, validator_set.member(index)?.api.trim_end_matches('/'))))
+}
+
 pub async fn clock(validator_set: &ValidatorSet, http: &Http) -> Finding {
     let advice = "keep the clock with NTP, for instance with chrony";
-    let asked = validator_set.thresholds().draw(&Digest(rand::random()), CLOCKS_ASKED);
-    let urls = asked.iter().filter_map(|&index| Some(&validator_set.member(index)?.api));
-    let offsets = futures::future::join_all(urls.map(|url| offset_ms(http, url))).await;
+    let offsets = some_urls(validator_set).map(|(_, url)| offset_ms(http, url));
+    let offsets = futures::future::join_all(offsets).await;
     let offsets: Vec<_> = offsets.into_iter().flatten().collect();
     let answers = offsets.len();
     let Some(offset) = median(offsets).filter(|_| answers > 1) else {

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::{ArgMatches, parser::ValueSource};
 use lattice_client::Client;
 use lattice_node::ceremony::{Card, Following, Plan};
-use lattice_protocol::{Params, PublicKey, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{ChangeInfo, Params, PhaseInfo, PublicKey, ValidatorIndex, ValidatorSet};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -124,9 +124,14 @@ impl Given {
 }
 
 /// The plan tells the new validators where the old ones are, and its ports must not be theirs.
-pub async fn locate(old: Client) -> anyhow::Result<Arc<ValidatorSet>> {
+pub async fn locate(old: &Client) -> anyhow::Result<Arc<ValidatorSet>> {
     for _ in 0..5 {
         if old.learn_locations().await {
+            let is_closed = |it: ChangeInfo| matches!(it.phase, PhaseInfo::Closed { .. });
+            ensure!(
+                old.polling().change(None, is_closed).await != Ok(true),
+                "that epoch has closed; get the present genesis with `lattice change status --save FILE`"
+            );
             return Ok(old.located().await);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -1,7 +1,10 @@
 //! An operator's whole part in a change of validators. Each step leaves a file in the new home, so
 //! the command can be cut short anywhere and run again.
 
-use super::{endorse::Endorser, request::Request};
+use super::{
+    endorse::Endorser,
+    request::{LAPSED, Request},
+};
 use crate::{
     commands::{ceremony, init::Sockets},
     network::telling_outages,
@@ -99,6 +102,7 @@ impl Join {
         let home = self.home.clone().unwrap_or_else(|| files::folder_of(&key).join(name));
         let is_member = plan.index_of(&seed.identity().public()).is_some();
         ensure!(is_member || self.key.is_none(), Error::NotInPlan);
+        let _alone = is_member.then(|| lock(&home)).transpose()?;
         let charter = match is_member {
             true => self.attend(&plan, (&seed, passphrase.as_deref()), &home, absences)?,
             false => charter_of(self.watch(&plan)?, absences)?,
@@ -120,7 +124,8 @@ impl Join {
         if !is_member {
             ensure!(request.endorser.is_some(), "your key is in neither epoch");
             let endorsing = telling_outages(&request.old, request.propose(&charter));
-            runtime.block_on(waiting(|| "endorsing the charter".into(), endorsing))?;
+            let endorsed = runtime.block_on(waiting(|| "endorsing the charter".into(), endorsing));
+            endorsed.inspect_err(|_| runtime.block_on(request.withdraw()))?;
             println!(
                 "you leave; keep your validator running until `lattice change status` lets it go"
             );
@@ -148,15 +153,23 @@ impl Join {
         chartered: &Identity,
         former: Option<Config>,
     ) -> anyhow::Result<Config> {
-        let path = home.join("config.toml");
-        let mut config;
-        if path.exists() {
-            config = Config::load_with(&path, |_| None)?;
+        let (path, lapsed) = (home.join("config.toml"), home.join(LAPSED));
+        let load = |path: &Path| {
+            let config = Config::load_with(path, |_| None)?;
             ensure!(
-                self.sockets.agree_with(&config)?,
+                self.after_lapse || self.sockets.agree_with(&config)?,
                 "{} has another `listen`, `api` or `[tls]` than you gave; change it there too",
                 path.display()
             );
+            Ok(config)
+        };
+        let mut config;
+        if path.exists() {
+            config = load(&path)?;
+        } else if lapsed.exists() {
+            load(&lapsed)?;
+            config = Config::as_spelled(&lapsed)?;
+            config.genesis = "genesis.json".into();
         } else {
             config = self.sockets.clone().or_like(former.as_ref())?.config(chartered, None)?;
             if let Some(Config { checkers, threads, reads_per_second, compiled, .. }) = former {
@@ -265,13 +278,30 @@ impl Join {
         let name = format!("data-{:.8}", identity.validator_set.hash().to_string());
         let data =
             self.data.as_ref().map(|folder| std::path::absolute(folder.join(&name))).transpose()?;
-        let config = Config { data: data.unwrap_or(name.into()), ..config };
+        let is_ours =
+            config.data.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"data-"));
+        let on_the_same_disk = match home.join(LAPSED).exists() {
+            true if is_ours => config.data.with_file_name(name),
+            true => config.data.join(name),
+            false => name.into(),
+        };
+        let config = Config { data: data.unwrap_or(on_the_same_disk), ..config };
         _ = fs::remove_file(home.join(&config.genesis));
         let path = lattice_node::found_successor(home, key, identity, &config)?;
         let (me, hash, path) = (identity.me, identity.validator_set.hash(), path.display());
         println!("validator {me} of genesis {hash} starts now, with the configuration {path}");
         Ok(())
     }
+}
+
+/// Two runs would both wait for the adoption, and the later would undo what the first has founded.
+fn lock(home: &Path) -> anyhow::Result<fs::File> {
+    let shown = home.display();
+    files::make_folder(home).with_context(|| format!("cannot make {shown}"))?;
+    let folder = fs::File::open(home)?;
+    let is_free = !matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(is_free, "another `lattice change join` is using {shown}; stop it first");
+    Ok(folder)
 }
 
 fn charter_of(outcome: Outcome, absences: u16) -> anyhow::Result<Arc<ValidatorSet>> {

@@ -12,6 +12,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// The old validators may be gone for good.
 const WITHDRAWAL_TIME: Duration = Duration::from_secs(30);
 const AFTER_LAPSE: &str = "--after-lapse";
+/// The configuration waits under this name for the next adoption, since its operator may have edited it.
+pub const LAPSED: &str = "config.lapsed.toml";
 
 pub struct Request {
     pub old: Client,
@@ -121,7 +123,7 @@ impl Request {
         }
         eprintln!("the adoption has lapsed; another follows if the endorsements stand");
         logs::flush();
-        let again = fs::remove_file(&config).map(|()| {
+        let again = fs::rename(&config, config.with_file_name(LAPSED)).map(|()| {
             let arguments = std::env::args_os().skip(1).filter(|it| it != AFTER_LAPSE);
             std::process::Command::new(&self.program).args(arguments).arg(AFTER_LAPSE).exec()
         });

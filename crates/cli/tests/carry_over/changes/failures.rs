@@ -165,3 +165,77 @@ fn nobody_endorses_a_plan_that_the_chains_do_not_fit() {
     let status = wait_for_status(site, "it answers", |_| true).remove(0);
     assert_eq!(status["endorsements"], serde_json::json!([]));
 }
+
+/// Bugs 1645 and 1646.
+#[test]
+#[ignore = "long"]
+fn a_lapse_keeps_an_edited_configuration_and_a_closed_epoch_gets_no_plan() {
+    let site = &Site::new();
+    let _first = network(site, 20_000);
+    newcomer(site, "4");
+    let fingerprint = site.run(&plan(2, &["0", "1", "2", "3", "4"], ""));
+    let _joins = start_joins(site, &fingerprint, 2, &ALL);
+    attend_and_fail(site, &fingerprint);
+    let path = site.path("0/2/config.toml");
+    let first = eventually("it is founded", || fs::read_to_string(&path).ok());
+    site.write("0/2/config.toml", format!("reads_per_second = 4321\n{first}"));
+    wait_for_phase(site, "open");
+    let _late = start_joins(site, &fingerprint, 2, &["4"]);
+    wait_until_settled(site, 2);
+    let kept = lattice_node::Config::load(&path).unwrap().reads_per_second.map(u32::from);
+    let is_refused = site.attempt(&plan(2, &ALL, "")).is_err_and(|why| why.contains("has closed"));
+    assert_eq!((kept, is_refused), (Some(4321), true));
+}
+
+/// Bug 1649.
+#[test]
+#[ignore = "slow"]
+fn a_leaver_that_gives_up_takes_its_endorsement_back() {
+    let site = &Site::new();
+    let _first = network(site, 86_400_000);
+    let names = ["4", "5", "6", "7"];
+    names.into_iter().for_each(|name| newcomer(site, name));
+    let plan = site.run(&plan(2, &names, "--max-fuel 20000000"));
+    let _joins = start_joins(site, &plan, 2, &names);
+    let leave = join(&plan, "0", 2, "--config 0/config.toml");
+    site.run(&leave);
+    site.run("new chain limits --genesis genesis.json --key registrar.key busy --fuel 30000000");
+    site.refuses(&leave, "cap on fuel");
+    assert_eq!(endorsers(&wait_for_phase(site, "open")), 0);
+}
+
+/// Bug 861.
+#[test]
+#[ignore = "slow"]
+fn a_plan_refuses_a_card_from_before_a_move_also_with_a_genesis_from_after_it() {
+    let site = &Site::new();
+    let _first = network(site, 86_400_000);
+    let place =
+        format!("--validator 127.0.0.1:{} --api http://127.0.0.1:{}", free_turns(), free_turns());
+    site.run(&format!("new move --config 3/config.toml {place}"));
+    for api in site.apis("genesis.json") {
+        assert!(site.json(&format!("{api}/v1/change/locations"))[0].is_object());
+    }
+    site.run("new change status --genesis genesis.json --save saved.json");
+    let line = plan(2, &ALL, "").replace("0/./genesis.json", "saved.json");
+    site.refuses(&line, "has moved since");
+    site.write("3.card", site.run(&format!("new keygen --show 3/validator.key {place}")));
+    site.run(&line);
+}
+
+/// Bug 1540.
+#[test]
+#[ignore = "slow"]
+fn a_second_join_in_one_home_is_refused_and_leaves_the_first_alone() {
+    let site = &Site::new();
+    let _first = network(site, 86_400_000);
+    ["4", "5", "6"].into_iter().for_each(|name| newcomer(site, name));
+    let plan = site.run(&plan(2, &["0", "4", "5", "6"], ""));
+    let _joins = start_joins(site, &plan, 2, &["0", "4", "5", "6"]);
+    wait_for_status(site, "it has endorsed", |all| endorsers(&all[0]) == 1);
+    let mut second =
+        site.start("second", &join(&plan, "0", 2, "--config 0/config.toml --absent 1"));
+    assert!(!eventually("it is refused", || second.0.try_wait().unwrap()).success());
+    assert!(fs::read_to_string(site.path("second.log")).unwrap().contains("stop it first"));
+    assert_eq!(endorsers(&wait_for_phase(site, "open")), 1);
+}

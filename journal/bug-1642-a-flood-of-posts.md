@@ -1,0 +1,15 @@
+# Bug 1642: nothing limited the rate of posts
+
+**Fixed.** The manual admitted it.
+
+Only reads were counted, so one address could keep the API's threads busy with posts, with probes, or with reads that were refused.
+
+| option | why, or why not |
+|---|---|
+| Refuse posts beyond a rate | Behind a proxy on another machine, a stranger could then shut every producer out. |
+| Delay the answers to bad posts | The work is done by then, and replayed posts are not bad. |
+| Have an address's requests take turns of 1 ms beyond its allowance | Chosen. Others never wait, and who shares that address waits one turn for each connection. |
+
+**The test** is `a_flood_of_posts_is_slowed_and_none_is_refused`.
+
+**What stays.** Opening connections is not limited, and a proxy on the same machine must limit its own callers.
