@@ -1,6 +1,6 @@
 # Bug 1150: a dropped block undoes an upgrade
 
-**Open.** The test of the core at d3265877 found it. The fix changes a rule of the relay chain, and [nothing can switch one on yet](switching-on-a-rule.md).
+**Fixed.** The test of the core at d3265877 found it. The fix changes a rule of the relay chain, so it holds from [version 3 of the genesis](switching-on-a-rule.md) on.
 
 ## How it showed
 
@@ -22,16 +22,22 @@ None of these changes a rule, and none is a fix. They were ruled out by reading,
 | The gateway or the backers refuse the old rules. | The chain stops, since no block can take those numbers. They also cannot tell such a start from one that the owner named. |
 | `chain upgrade` waits until the earlier blocks are final, and orders again after a drop. | A queued block under the old rules puts the start off when it is included, and can be dropped after the command has ended. The command cannot see that queue. |
 
-## The design
+## The fix
 
-1. Each entry of `Chain::upgrades` records whether its order named no block. `follow_rules` keeps that mark when it puts a start off.
-2. `drop_from` moves the newest marked start that is in force for the next block down to the first dropped number. A named start never moves by itself.
-3. The rules that it displaces become outgoing rules for the dropped numbers, through `spare`. An orphan was signed before the order, so it can still be included again. Those modules are within the quota already.
+It is in `relay/src/starts.rs`.
 
-A default raise of the limits also starts after the included tip, and needs the same mark. A drop cannot wait as an order does, so it must not count the displaced rules against the four outgoing sets.
-The mark changes the state's encoding and root, and step 2 changes which blocks are admitted.
+1. A start *floats* if its order named no block, or if a queued block has put it off. It is written with a leading zero, which no start has, so a state of version 2 keeps its bytes.
+2. A drop moves each floating start that the dropped blocks had reached down to the first dropped number. A named start never moves.
+3. The displaced rules become outgoing rules for those numbers, since a sibling may have been signed before the order.
+
+Default limits float too. The first design would have moved them with their module, to before a block that the owner had named for it. So rules sink no further than the start of the same module.
+It also overlooked that a trial takes its rules from the schedule after the drop. Honest backers would then have been tried under the new rules, and disabled. `lapse` now reads the schedule from before.
+
+Starts that come from version 2 count as named. No block is pending when a chain moves, so none of them can be undone.
+An upgrade that queued blocks put off until a named one replaced it was never in force, and a drop does not bring it back.
 
 ## Tests
 
-`an_upgrade_outlasts_a_lapse` and `an_upgrade_outlasts_an_invalid_block` are expected to fail.
-`an_upgrade_that_is_ordered_again_after_a_drop_starts_at_once` shows what an owner can do meanwhile.
+`an_upgrade_outlasts_a_lapse` and `an_upgrade_outlasts_an_invalid_block` failed before. The tests after them cover version 2, siblings, named starts, limits and a change of validators.
+
+**The cost** is 8 bytes for each floating start.

@@ -1,7 +1,7 @@
 //! What each chain may use. The registrar decides within the genesis's caps, and an owner can only
 //! ask for less.
 
-use crate::{Chain, Rejection, State};
+use crate::{Chain, Rejection, State, starts::Start};
 use lattice_protocol::{Allowance, ChainName, Limits, MAX_CPU_MS, ValidatorSet};
 use std::sync::Arc;
 
@@ -115,15 +115,20 @@ impl Chain {
     }
 
     /// `asked` is the first block under the new limits, if the order names one.
-    pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>, steady_ms: u64) {
+    pub(crate) fn allow(
+        &mut self,
+        validator_set: &ValidatorSet,
+        new: Allowance,
+        asked: Option<u64>,
+        steady_ms: u64,
+    ) {
         let from = self.limits_from(asked);
         self.spare(from, asked.is_none(), steady_ms);
         self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
-        for (start, rules) in self.limited(new.limits, asked) {
-            self.upgrades.retain(|(other, _)| *other != start);
-            self.upgrades.push((start, rules));
+        for (number, rules) in self.limited(new.limits, asked) {
+            let own = Start::new(validator_set, number, asked.is_none());
+            self.start(self.start_at(number).unwrap_or(own), rules);
         }
-        self.upgrades.sort_by_key(|(start, _)| *start);
         self.forget_the_past();
         Allowance {
             limits: self.limits,

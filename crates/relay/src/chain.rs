@@ -5,6 +5,7 @@ use crate::{
     lapses::Lapses,
     outgoing::Outgoing,
     shared::{Commit, Shared, write},
+    starts::Start,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
@@ -57,8 +58,8 @@ pub struct Chain {
     pub mailbox: Option<lattice_protocol::Digest>,
     /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
     pub(crate) rules: Arc<Registered>,
-    /// Later rules, each with its first block's number, in order.
-    pub(crate) upgrades: Vec<(u64, Arc<Registered>)>,
+    /// Later rules, each with its start, in order.
+    pub(crate) upgrades: Vec<(Start, Arc<Registered>)>,
     /// Oldest first.
     pub(crate) outgoing: Vec<Outgoing>,
     /// Its pending blocks, lowest first.
@@ -117,13 +118,13 @@ impl Chain {
 
     /// The rules of block `number`. Those of final blocks are not kept: compare the hash.
     pub fn rules_at(&self, number: u64) -> &Arc<Registered> {
-        let upgrade = self.upgrades.iter().rfind(|(from, _)| *from <= number);
+        let upgrade = self.upgrades.iter().rfind(|(from, _)| from.number <= number);
         upgrade.map_or(&self.rules, |(_, rules)| rules)
     }
 
     /// Every set of rules that is kept, with the first number that is not final and must name it.
     pub fn schedule(&self) -> impl Iterator<Item = (u64, &Arc<Registered>)> {
-        let later = self.upgrades.iter().map(|(from, rules)| (*from, rules));
+        let later = self.upgrades.iter().map(|(from, rules)| (from.number, rules));
         [(self.finalized.number.saturating_add(1), &self.rules)].into_iter().chain(later)
     }
 
@@ -204,7 +205,7 @@ impl Chain {
     pub(crate) fn forget_the_past(&mut self) {
         let next = self.finalized.number + 1;
         self.rules = self.rules_at(next).clone();
-        self.upgrades.retain(|(from, _)| *from > next);
+        self.upgrades.retain(|(from, _)| from.number > next);
         self.invalid.retain(|(number, _)| *number >= next);
         self.lapses.barred.retain(|(number, _)| *number >= next);
     }

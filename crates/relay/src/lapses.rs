@@ -175,11 +175,12 @@ impl Draft<'_> {
 
     fn lapse(&mut self, block: &Pending) {
         let (header, now_ms) = (&block.header.body, self.state.time_ms);
-        let mut on_trial = Vec::new();
+        // The drop can give their numbers other rules.
+        let (before, mut on_trial) = (self.state.chains[&header.chain].clone(), Vec::new());
         // A slow valid block must not shield an invalid child. An approved one has had its verdict.
         for mut dropped in self.drop_from(block, RulingKind::Lapsed) {
             if dropped.awaits_verdicts() {
-                let rules = self.state.chains[&header.chain].rules_at(dropped.header.body.number);
+                let rules = before.rules_at(dropped.header.body.number);
                 on_trial.push((dropped.serial, rules.clone()));
                 // An open dispute goes on, or a false accuser would escape.
                 dropped.edit().dispute.get_or_insert_with(|| Dispute::new(Dispute::NOBODY, now_ms));

@@ -188,8 +188,8 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
     };
     let modules: BTreeMap<_, _> = modules.into_iter().map(hashed).collect();
     for chain in chains.edit().values_mut().map(Shared::edit) {
-        let later =
-            chain.upgrades.iter_mut().chain(&mut chain.lapses.on_trial).map(|(_, rules)| rules);
+        let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
+        let later = later.chain(chain.lapses.on_trial.iter_mut().map(|(_, rules)| rules));
         let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
         for kept in later.chain(outgoing).chain([&mut chain.rules]).map(Arc::make_mut) {
             let module = modules.get(&kept.module_hash).cloned();

@@ -1,6 +1,6 @@
 //! A successor's first state: the chains and the punishments of the epoch before it.
 
-use crate::{Chain, Registered, Rejection, State, shared::Shared};
+use crate::{Chain, Registered, Rejection, State, shared::Shared, starts::Start};
 use lattice_protocol::{Allowance, InheritedChain, Registration, Rules, ValidatorSet};
 
 /// No chain gets near it, and sums of block numbers must not overflow.
@@ -35,7 +35,9 @@ impl State {
 
         let stored = |rules: &Rules| self.stored(Registered::new(rules.clone()));
         let mut chain = Chain::new(&registration, stored(first));
-        chain.upgrades.extend(old.rules[1..].iter().map(|(from, rules)| (*from, stored(rules))));
+        for (from, rules) in &old.rules[1..] {
+            chain.start(Start::named(*from), stored(rules));
+        }
         (chain.included, chain.finalized) = (old.tip, old.tip);
         (chain.sequence, chain.registrar_sequence) = (old.sequence, old.registrar_sequence);
         chain.invalid.extend(&old.invalid);

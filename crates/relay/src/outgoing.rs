@@ -8,10 +8,10 @@
 //!
 //! Only a gateway that is cut off for longer than that wait can lose a queued block, as `dropped`.
 
-use crate::{Chain, Registered, Rejection};
+use crate::{Chain, Registered, Rejection, starts::Start};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{ChainUpdate, Digest, FROM_NEXT, Header, Limits, queue};
-use std::{collections::BTreeMap, sync::Arc};
+use lattice_protocol::{ChainUpdate, Digest, FROM_NEXT, Header, Limits, ValidatorSet, queue};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// So many orders can overtake one queued block.
 const MOST_OUTGOING: usize = 4;
@@ -29,7 +29,7 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    fn numbers(&self) -> std::ops::RangeInclusive<u64> {
+    fn numbers(&self) -> RangeInclusive<u64> {
         self.first_number..=self.last_number
     }
 }
@@ -50,12 +50,18 @@ impl Chain {
     }
 
     /// Puts `rules` in place of all that start at `from_number` or later.
-    pub(crate) fn upgrade(&mut self, rules: Arc<Registered>, from_number: u64, steady_ms: u64) {
+    pub(crate) fn upgrade(
+        &mut self,
+        validator_set: &ValidatorSet,
+        rules: Arc<Registered>,
+        from_number: u64,
+        steady_ms: u64,
+    ) {
         let start = self.upgrade_start(from_number);
         self.spare(start, from_number == FROM_NEXT, steady_ms);
         // No pending block names those that it replaces: they start after `included`.
-        self.upgrades.retain(|(from, _)| *from < start);
-        self.upgrades.push((start, rules));
+        self.upgrades.retain(|(from, _)| from.number < start);
+        self.start(Start::new(validator_set, start, from_number == FROM_NEXT), rules);
         self.upload = None;
         self.forget_the_past();
         self.drop_unfit_outgoing();
@@ -67,15 +73,24 @@ impl Chain {
         if !is_default {
             return self.end_outgoing(start, |_| true);
         }
-        let queue_end = self.queue_end();
-        let ends = self.upgrades.iter().map(|(from, _)| queue_end.min(from - 1)).chain([queue_end]);
-        let spans = self.schedule().zip(ends).map(|((from, rules), last_number)| Outgoing {
+        let spans = Vec::from_iter(self.spans(start..=self.queue_end(), steady_ms));
+        self.outgoing.extend(spans);
+    }
+
+    /// The schedule of these blocks, as outgoing rules.
+    pub(crate) fn spans(
+        &self,
+        numbers: RangeInclusive<u64>,
+        moved_ms: u64,
+    ) -> impl Iterator<Item = Outgoing> {
+        let (first, last) = numbers.into_inner();
+        let ends = self.upgrades.iter().map(move |(from, _)| last.min(from.number - 1));
+        self.schedule().zip(ends.chain([last])).map(move |((from, rules), last_number)| Outgoing {
             rules: rules.clone(),
-            first_number: from.max(start),
+            first_number: from.max(first),
             last_number,
-            moved_ms: steady_ms,
-        });
-        self.outgoing.extend(Vec::from_iter(spans));
+            moved_ms,
+        })
     }
 
     /// The last block that a gateway can have signed.
@@ -159,7 +174,12 @@ impl Chain {
     }
 
     /// Makes the schedule true of a block that is being included.
-    pub(crate) fn follow_rules(&mut self, header: &Header, steady_ms: u64) {
+    pub(crate) fn follow_rules(
+        &mut self,
+        validator_set: &ValidatorSet,
+        header: &Header,
+        steady_ms: u64,
+    ) {
         let (number, named) = (header.number, self.rules_of(header).clone());
         let passed = self.outgoing_at(number, header.rules).unwrap_or(usize::MAX);
         let stays = |(at, it): &(usize, Outgoing)| {
@@ -176,11 +196,12 @@ impl Chain {
             return;
         }
         let next = self.rules_at(number + 1).clone();
-        self.upgrades.retain(|(from, _)| !(number..=number + 1).contains(from));
-        for (from, rules) in [(number, named), (number + 1, next)] {
-            if self.rules_at(from).hash != rules.hash {
-                let at = self.upgrades.partition_point(|(other, _)| *other < from);
-                self.upgrades.insert(at, (from, rules));
+        let put_off = |number| Start::new(validator_set, number, true);
+        let after = self.start_at(number + 1).unwrap_or(put_off(number + 1));
+        self.upgrades.retain(|(from, _)| !(number..=number + 1).contains(&from.number));
+        for (from, rules) in [(put_off(number), named), (after, next)] {
+            if self.rules_at(from.number).hash != rules.hash {
+                self.start(from, rules);
             }
         }
         self.forget_the_past();

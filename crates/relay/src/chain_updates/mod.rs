@@ -164,6 +164,7 @@ impl State {
     /// `admitted` are the rules that the chain update brings.
     fn obey(
         &mut self,
+        validator_set: &ValidatorSet,
         chain_update: &ChainUpdate,
         mut admitted: Vec<Arc<Registered>>,
     ) -> Option<Event> {
@@ -185,7 +186,7 @@ impl State {
             | &ChainUpdate::UpgradeToStored { from_number, .. } => {
                 let rules = self.stored(Arc::unwrap_or_clone(admitted.pop()?));
                 let (chain, hash) = (self.edit_chain(&name), rules.hash);
-                chain.upgrade(rules, from_number, steady_ms);
+                chain.upgrade(validator_set, rules, from_number, steady_ms);
                 let from_number = chain.upgrade_start(from_number);
                 Event::Upgraded { chain: name, rules: hash, from_number }
             }
@@ -193,7 +194,7 @@ impl State {
             | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
                 let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
                 let old_credit = chain.chain_update_credit();
-                chain.allow(allowance, from_number, steady_ms);
+                chain.allow(validator_set, allowance, from_number, steady_ms);
                 chain.cap_debt(time_ms);
                 chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }
@@ -235,7 +236,7 @@ impl Draft<'_> {
         used.admitted_bytes += admission_bytes;
         self.state.charge(chain_update, CHAIN_UPDATE_FEE_BYTES + bytes as u64 + admission_bytes);
         self.events.extend(match admitted {
-            Ok(admitted) => self.state.obey(chain_update, admitted),
+            Ok(admitted) => self.state.obey(self.validator_set, chain_update, admitted),
             Err(why) => Some(Event::ChainUpdateFailed {
                 chain: chain_update.chain().clone(),
                 reason: why.to_string(),

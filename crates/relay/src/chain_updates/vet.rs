@@ -229,7 +229,7 @@ impl Chain {
     ) -> Result<(), Rejection> {
         let from_number = self.upgrade_start(from_number);
         self.vet_start(from_number)?;
-        vet_upgrade_count(self.upgrades.iter().filter(|(from, _)| *from < from_number).count())?;
+        vet_upgrade_count(self.upgrades.partition_point(|(from, _)| from.number < from_number))?;
         vet_limits(limits, self.limits, ALLOWED)?;
         let kept = self.schedule().filter(|(from, _)| *from < from_number);
         let kept = kept.map(|(_, kept)| (kept.module_hash, kept.rules.module.len() as u64));

@@ -241,12 +241,17 @@ fn a_stall_does_not_end_an_orders_wait() {
 }
 
 /// An upgrade passes three pending blocks, and the first is then dropped.
-fn upgraded_before_a_drop(lapses: bool) -> Net {
-    let mut net = Net::new(12, 1);
+fn upgraded_before_a_drop(version: u8, lapses: bool) -> Net {
+    let mut net = Net::of_version(version, 12, 1);
     let pending = [0; 3].map(|variant| include(&mut net, variant));
     upgrade(&mut net, rules(1), FROM_NEXT);
+    let restored: State = decode(&encode(&net.state)).unwrap();
+    assert_eq!(restored.root(), net.state.root());
+    net.state = restored;
     if lapses {
         net.lapse(pending[0]);
+        let tried = net.state.trials().map(|it| net.state.rules_of(it).unwrap().hash);
+        assert_eq!(Vec::from_iter(tried), [rules(0).hash(); 3]);
         for serial in pending {
             net.step(&votes(&net, net.everyone(), serial, Verdict::Valid));
         }
@@ -262,20 +267,82 @@ fn assert_upgraded(net: &mut Net) {
 }
 
 #[test]
-#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
 fn an_upgrade_outlasts_a_lapse() {
-    assert_upgraded(&mut upgraded_before_a_drop(true));
+    assert_upgraded(&mut upgraded_before_a_drop(3, true));
 }
 
 #[test]
-#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
 fn an_upgrade_outlasts_an_invalid_block() {
-    assert_upgraded(&mut upgraded_before_a_drop(false));
+    assert_upgraded(&mut upgraded_before_a_drop(3, false));
 }
 
 #[test]
-fn an_upgrade_that_is_ordered_again_after_a_drop_starts_at_once() {
-    let mut net = upgraded_before_a_drop(true);
+fn under_version_2_an_upgrade_must_be_ordered_again_after_a_drop() {
+    let mut net = upgraded_before_a_drop(2, true);
+    assert_eq!(net.header(&chain(0), 0).rules, rules(0).hash());
     upgrade(&mut net, rules(1), FROM_NEXT);
     assert_upgraded(&mut net);
+}
+
+#[test]
+fn a_sibling_from_before_an_upgrade_can_follow_a_drop_until_the_new_rules_are_named() {
+    let mut net = upgraded_before_a_drop(3, true);
+    net.idle(6000);
+    let sibling = Header { rules: rules(0).hash(), ..net.header(&chain(0), 9) };
+    net.step(&[entry(net.candidate(sibling))]);
+    assert_eq!(net.header(&chain(0), 0).rules, rules(1).hash());
+    include(&mut net, 1);
+    refuses(&net, 0);
+}
+
+fn schedule(net: &Net) -> Vec<(u64, Digest)> {
+    net.state.chain(&chain(0)).unwrap().schedule().map(|(from, it)| (from, it.hash)).collect()
+}
+
+#[test]
+fn an_upgrade_that_queued_blocks_have_put_off_outlasts_their_drop_also_in_the_next_epoch() {
+    let mut old = Net::of_version(2, 12, 1);
+    upgrade(&mut old, rules(1), FROM_NEXT);
+    let mut charter = old.charter(old.everyone(), &[], old.validator_set.params().clone());
+    charter.0.version = 3;
+    let mut net = old.hand_over(&charter);
+    let queued = [0; 2].map(|variant| include(&mut net, variant));
+    convict(&mut net, queued[0]);
+    assert_eq!(schedule(&net), [(1, rules(1).hash())]);
+}
+
+#[test]
+fn a_drop_moves_no_start_that_was_named() {
+    let mut net = Net::new(12, 1);
+    let first = include(&mut net, 0);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    include(&mut net, 1);
+    upgrade(&mut net, rules(2), 3);
+    include(&mut net, 2);
+    convict(&mut net, first);
+    assert_eq!(schedule(&net), [(1, rules(1).hash()), (3, rules(2).hash())]);
+}
+
+#[test]
+fn higher_limits_outlast_a_drop_and_bring_no_module_forward() {
+    let raised = |variant| {
+        let Rules { module, limits } = rules(variant);
+        Rules { module, limits: Limits { fuel: limits.fuel + 1, ..limits } }.hash()
+    };
+    for is_upgraded in [false, true] {
+        let mut net = Net::new(12, 1);
+        if is_upgraded {
+            upgrade(&mut net, rules(1), WINDOW);
+        }
+        allow(&mut net, |it| it.limits.fuel += 1);
+        (2..WINDOW).for_each(|_| finalize(&mut net, 0));
+        let first = include(&mut net, 0);
+        include(&mut net, is_upgraded.into());
+        convict(&mut net, first);
+        let expected = match is_upgraded {
+            true => vec![(WINDOW - 1, rules(0).hash()), (WINDOW, raised(1))],
+            false => vec![(WINDOW - 1, raised(0))],
+        };
+        assert_eq!(schedule(&net), expected);
+    }
 }
