@@ -14,7 +14,7 @@ QUEUE = 64
 # Each order, with its signer and the stages in which it may leave the queue's blocks.
 FINAL, EITHER = {"final"}, {"final", "dropped"}
 ORDERS = [
-    ("registrar", "limits --fuel 100000", EITHER),
+    ("registrar", "limits --fuel 100000", FINAL),
     ("registrar", "limits --fuel 100000 --from 20", EITHER),
     ("registrar", "limits --fuel 2000000000", FINAL),
     ("registrar", "limits --cpu-ms 1", EITHER),
@@ -22,11 +22,11 @@ ORDERS = [
     ("registrar", "limits --interval-ms 100 --mean-cpu-ms 400", FINAL),
     ("registrar", "limits --interval-ms 600000", FINAL),
     ("registrar", "limits --mean-cpu-ms 1 --mean-bundle-bytes 1", FINAL),
-    ("registrar", "limits --memory 131072", EITHER),
-    ("registrar", "limits --bundle-bytes 4", EITHER),
+    ("registrar", "limits --memory 131072", FINAL),
+    ("registrar", "limits --bundle-bytes 4", FINAL),
     ("registrar", "limits --burst 256 --module-quota 1000", FINAL),
     ("registrar", "suspend", FINAL),
-    ("owner", "limits --fuel 100000", EITHER),
+    ("owner", "limits --fuel 100000", FINAL),
     ("owner", "limits --cpu-ms 1", EITHER),
     ("owner", "limits --mean-cpu-ms 1 --interval-ms 600000", FINAL),
     ("owner", "upgrade other.wat", FINAL),
@@ -116,6 +116,15 @@ def cut_time(net: Net) -> bool:
     return against_a_queue(net, orders, 10, 250)
 
 
+def spared_queue(net: Net) -> bool:
+    """Lower limits drop no block beyond the window, and `--from` makes room in a full quota (bug 303)."""
+    held = against_a_queue(net, [("registrar", "limits --bundle-bytes 4", FINAL)], 30, 1)
+    net.register("idle", "--module-quota", 250_000, module=padded(net, "first.wat", 100_000))
+    order(net, "idle", "owner", f"upgrade {padded(net, 'second.wat', 100_001)}")
+    order(net, "idle", "owner", f"upgrade {padded(net, 'third.wat', 100_002)} --from 1")
+    return held
+
+
 def cold_gateway(net: Net) -> bool:
     """A gateway without compiled rules refuses a slow block, or drops one that it has not run (bug 1023)."""
     net.n = 4
@@ -182,4 +191,4 @@ def rejected_order(net: Net) -> bool:
     return late == {422}
 
 
-CASES = every_order, cut_time, cold_gateway, slow_for_a_group, rejected_order
+CASES = every_order, cut_time, spared_queue, cold_gateway, slow_for_a_group, rejected_order

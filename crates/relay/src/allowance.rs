@@ -1,7 +1,7 @@
 //! What each chain may use. The registrar decides within the genesis's caps, and an owner can only
 //! ask for less.
 
-use crate::{Chain, Rejection, State, starts::Start};
+use crate::{Chain, Rejection, State, outgoing::keeps_queues, starts::Start};
 use lattice_protocol::{Allowance, ChainName, Limits, MAX_CPU_MS, ValidatorSet};
 use std::sync::Arc;
 
@@ -42,7 +42,10 @@ impl State {
         Rejection::at_most("the most time for a block", new.reservation.cpu_ms, MAX_CPU_MS)?;
         self.vet_reservation(validator_set, name, new)?;
         // A chain whose quota was cut still holds the modules that it had.
-        let promised = |chain: &Chain| chain.module_bytes().max(chain.module_quota.into());
+        let promised = |chain: &Chain| {
+            let spared = if keeps_queues(validator_set) { chain.outgoing_bytes() } else { 0 };
+            (chain.module_bytes() + spared).max(chain.module_quota.into())
+        };
         let others: u64 = self.chains().filter(|chain| chain.name != *name).map(promised).sum();
         let all = others + u64::from(new.module_quota);
         Rejection::at_most(
@@ -124,7 +127,9 @@ impl Chain {
     ) {
         let from = self.limits_from(asked);
         self.spare(from, asked.is_none(), steady_ms);
-        self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
+        if !keeps_queues(validator_set) {
+            self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
+        }
         for (number, rules) in self.limited(new.limits, asked) {
             let own = Start::new(validator_set, number, asked.is_none());
             self.start(self.start_at(number).unwrap_or(own), rules);
@@ -143,7 +148,7 @@ impl Chain {
         if self.vet_quota(self.module_bytes()).is_err() {
             self.upload = None;
         }
-        self.drop_unfit_outgoing();
+        self.drop_unfit_outgoing(validator_set);
     }
 
     pub fn is_suspended(&self) -> bool {

@@ -152,7 +152,6 @@ impl Chain {
         let new = || Shared::new(Upload { module, module_bytes, parts: Vec::new() });
         let upload = self.upload.insert(begun.unwrap_or_else(new));
         upload.edit().parts.push(Shared::new(part.bytes.clone()));
-        self.drop_unfit_outgoing();
     }
 }
 

@@ -5,18 +5,29 @@
 //! puts the start of the new ones off by one. A block that names later rules ends the earlier ones.
 //!
 //! Room for them is limited, so an order that needs it waits until no queue can still name them.
-//!
-//! Only a gateway that is cut off for longer than that wait can lose a queued block, as `dropped`.
+//! Only a block shows that. Version 2 also takes a quiet minute for it, and spares nothing from a cut.
 
 use crate::{Chain, Registered, Rejection, starts::Start};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainUpdate, Digest, FROM_NEXT, Header, Limits, ValidatorSet, queue};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-/// So many orders can overtake one queued block.
-const MOST_OUTGOING: usize = 4;
-/// A gateway that has had no block included for this much longer than an interval has none queued.
+/// In version 2, a chain that includes no block for this much longer than an interval has none queued.
 const QUIET_MS: u64 = 60_000;
+
+/// Whether only an order that names a block can take a queued block's rules away.
+pub(crate) fn keeps_queues(validator_set: &ValidatorSet) -> bool {
+    validator_set.has_version(3)
+}
+
+/// So many orders can overtake one queued block. An owner cannot use up the registrar's room.
+fn most_outgoing(validator_set: &ValidatorSet, is_registrars: bool) -> usize {
+    match (keeps_queues(validator_set), is_registrars) {
+        (false, _) => 4,
+        (true, false) => 16,
+        (true, true) => 32,
+    }
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Outgoing {
@@ -64,7 +75,7 @@ impl Chain {
         self.start(Start::new(validator_set, start, from_number == FROM_NEXT), rules);
         self.upload = None;
         self.forget_the_past();
-        self.drop_unfit_outgoing();
+        self.drop_unfit_outgoing(validator_set);
     }
 
     /// Call before an order changes the rules from `start` on. Unless it has named that block, a
@@ -98,13 +109,14 @@ impl Chain {
         self.finalized.number + queue(self.shortest_interval_ms)
     }
 
-    /// Puts off an order that would displace rules which a queued block may name. A cut in the
-    /// allowance is never put off, since a hostile chain could prevent it.
+    /// Puts off an order that would displace rules which a queued block may name.
     pub(crate) fn vet_displacing(
         &self,
+        validator_set: &ValidatorSet,
         order: &ChainUpdate,
         steady_ms: u64,
     ) -> Result<(), Rejection> {
+        let keeps = keeps_queues(validator_set);
         let (module, from_number) = match order {
             ChainUpdate::Upgrade { rules, from_number, .. } => {
                 ((rules.module_hash(), rules.module.len() as u64), *from_number)
@@ -119,6 +131,12 @@ impl Chain {
             ChainUpdate::SetAllowance { allowance, from_number: None, .. }
                 if allowance.limits != self.limits
                     && self.limits.capped(allowance.limits) == self.limits =>
+            {
+                ((Digest::ZERO, 0), FROM_NEXT)
+            }
+            ChainUpdate::SetAllowance { allowance, from_number: None, .. }
+            | ChainUpdate::LowerAllowance { allowance, from_number: None, .. }
+                if keeps && !self.limited(allowance.limits, None).is_empty() =>
             {
                 ((Digest::ZERO, 0), FROM_NEXT)
             }
@@ -139,9 +157,14 @@ impl Chain {
             sets += 1;
             modules.extend([size(&it.rules)]);
             let quiet_ms = it.moved_ms.saturating_add(QUIET_MS + u64::from(self.interval_ms));
-            let fits = sets <= MOST_OUTGOING
+            let fits = sets <= most_outgoing(validator_set, order.is_registrars())
                 && (module.1 == 0 || self.vet_quota(modules.values().sum()).is_ok());
-            if !fits && quiet_ms > steady_ms {
+            if !fits && keeps {
+                return Err(Rejection::Awaits(
+                    "a block under the newest rules, since queued blocks may name earlier ones whose \
+                     room it needs; an order with `--from` drops those instead",
+                ));
+            } else if !fits && quiet_ms > steady_ms {
                 return Err(Rejection::QueueInTheWay { wait_ms: quiet_ms - steady_ms });
             }
         }
@@ -155,10 +178,12 @@ impl Chain {
         }
     }
 
-    /// Drops those that spare nothing. The rest give way to whatever else needs the quota.
+    /// Drops those that spare nothing. In version 2 the rest give way to whatever else needs the quota.
     ///
     /// Rules that are back in force keep their place before later ones, which their blocks must not end.
-    pub(crate) fn drop_unfit_outgoing(&mut self) {
+    pub(crate) fn drop_unfit_outgoing(&mut self, validator_set: &ValidatorSet) {
+        let keeps = keeps_queues(validator_set);
+        self.outgoing.retain(|it| !keeps || it.last_number > self.included.number);
         for it in std::mem::take(&mut self.outgoing).into_iter().rev() {
             let matters = |number| {
                 self.rules_at(number).hash != it.rules.hash
@@ -168,7 +193,8 @@ impl Chain {
                 self.outgoing.insert(0, it);
             }
         }
-        while self.outgoing.len() > MOST_OUTGOING || self.outgoing_exceeds_quota() {
+        let most = most_outgoing(validator_set, true);
+        while self.outgoing.len() > most || !keeps && self.outgoing_exceeds_quota() {
             self.outgoing.remove(0);
         }
     }
@@ -211,10 +237,15 @@ impl Chain {
         self.outgoing.iter().position(|it| it.rules.hash == hash && it.numbers().contains(&number))
     }
 
-    fn outgoing_exceeds_quota(&self) -> bool {
+    /// Of the modules that only outgoing rules have.
+    pub(crate) fn outgoing_bytes(&self) -> u64 {
         let others = self.outgoing.iter().filter(|it| self.kept(it.rules.module_hash).is_none());
         let sizes = others.map(|it| (it.rules.module_hash, it.rules.rules.module.len() as u64));
-        let bytes: u64 = BTreeMap::from_iter(sizes).values().sum();
+        BTreeMap::from_iter(sizes).values().sum()
+    }
+
+    fn outgoing_exceeds_quota(&self) -> bool {
+        let bytes = self.outgoing_bytes();
         bytes > 0 && self.vet_quota(self.module_bytes() + bytes).is_err()
     }
 }

@@ -56,7 +56,7 @@ impl Chain {
 
     /// Call once the blocks up to `last_dropped` are no longer included. The floating starts that they
     /// had reached move down, or their numbers would be taken under rules that were replaced.
-    pub(crate) fn sink_starts(&mut self, last_dropped: u64) {
+    pub(crate) fn sink_starts(&mut self, validator_set: &ValidatorSet, last_dropped: u64) {
         let next = self.included.number + 1;
         let sinks = |(start, _): &&(Start, _)| {
             start.floats && (next + 1..=last_dropped + 1).contains(&start.number)
@@ -76,6 +76,6 @@ impl Chain {
         }
         self.outgoing.splice(..0, displaced);
         self.forget_the_past();
-        self.drop_unfit_outgoing();
+        self.drop_unfit_outgoing(validator_set);
     }
 }

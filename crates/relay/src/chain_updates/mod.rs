@@ -179,7 +179,9 @@ impl State {
                 Event::ProducersChanged { chain: name }
             }
             ChainUpdate::Upload { part, .. } => {
-                self.edit_chain(&name).add_part(part);
+                let chain = self.edit_chain(&name);
+                chain.add_part(part);
+                chain.drop_unfit_outgoing(validator_set);
                 return None;
             }
             &ChainUpdate::Upgrade { from_number, .. }

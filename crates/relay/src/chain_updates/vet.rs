@@ -81,7 +81,9 @@ impl State {
             ChainUpdate::SetSuspended { .. } => chain().map(drop),
         }?;
         let chain = self.chain(chain_update.chain());
-        chain.map_or(Ok(()), |chain| chain.vet_displacing(chain_update, self.now.steady_ms))
+        chain.map_or(Ok(()), |chain| {
+            chain.vet_displacing(validator_set, chain_update, self.now.steady_ms)
+        })
     }
 
     /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,

@@ -15,6 +15,7 @@ mod outgoing;
 mod places;
 mod pool;
 mod pool_order;
+mod queues;
 mod tenants;
 mod ticks;
 

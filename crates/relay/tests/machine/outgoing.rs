@@ -7,13 +7,13 @@ use lattice_relay::{
     testing::{Net, chain, rules},
 };
 
-fn order(net: &Net, rules: Rules, from_number: u64) -> Entry {
+pub fn order(net: &Net, rules: Rules, from_number: u64) -> Entry {
     let sequence = net.state.chain(&chain(0)).unwrap().sequence;
     let order = ChainUpdate::Upgrade { chain: chain(0), sequence, rules, from_number };
     net.chain_update(&net.producer, order)
 }
 
-fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
+pub fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
     net.step(&[order(net, rules, from_number)]);
 }
 
@@ -24,7 +24,7 @@ fn waits(net: &Net, variant: u64) -> u64 {
     }
 }
 
-fn allow(net: &mut Net, change: impl FnOnce(&mut Allowance)) {
+pub fn allow(net: &mut Net, change: impl FnOnce(&mut Allowance)) {
     let now = net.state.chain(&chain(0)).unwrap();
     let (sequence, mut allowance) = (now.registrar_sequence, now.allowance());
     change(&mut allowance);
@@ -52,12 +52,12 @@ fn include(net: &mut Net, variant: u64) -> Serial {
     net.state.pending_block(&chain.included.id).unwrap().serial
 }
 
-fn finalize(net: &mut Net, variant: u64) {
+pub fn finalize(net: &mut Net, variant: u64) {
     let serial = include(net, variant);
     net.approve(serial);
 }
 
-fn refuses(net: &Net, variant: u64) {
+pub fn refuses(net: &Net, variant: u64) {
     assert_eq!(rejection(net, block(net, variant)), Refusal::WrongRules.into());
 }
 
@@ -111,7 +111,7 @@ fn an_orphaning_does_not_bring_the_old_rules_back_for_later_blocks() {
 #[test]
 fn higher_limits_spare_a_whole_queue_and_lower_ones_only_the_window() {
     for (fuel, spared) in [(Limits::default().fuel + 1, queue(6000)), (1000, WINDOW)] {
-        let mut net = Net::new(4, 1);
+        let mut net = Net::of_version(2, 4, 1);
         allow(&mut net, |allowance| allowance.limits.fuel = fuel);
         (0..spared).for_each(|_| finalize(&mut net, 0));
         refuses(&net, 0);
@@ -124,7 +124,7 @@ fn outgoing_rules_escape_neither_the_allowance_nor_the_quota() {
     let cuts: [fn(&mut Allowance); 2] =
         [|it| it.limits.fuel = 1000, |it| it.module_quota = rules(1).module.len() as u32];
     for (cut, spared) in cuts.into_iter().zip([WINDOW, 0]) {
-        let mut net = Net::new(4, 1);
+        let mut net = Net::of_version(2, 4, 1);
         upgrade(&mut net, cheap.clone(), FROM_NEXT);
         allow(&mut net, cut);
         (0..spared).for_each(|_| finalize(&mut net, 0));
@@ -169,7 +169,7 @@ fn an_upgrade_that_is_undone_drops_no_queued_block() {
 
 #[test]
 fn a_fifth_upgrade_drops_no_queued_block() {
-    let mut net = Net::new(4, 1);
+    let mut net = Net::of_version(2, 4, 1);
     (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
     // The queue drains for longer than an idle chain would have to wait.
     for _ in 0..20 {
@@ -185,7 +185,7 @@ fn a_fifth_upgrade_drops_no_queued_block() {
 
 #[test]
 fn an_upgrade_waits_until_the_quota_holds_what_a_queue_may_name() {
-    let mut net = Net::new(4, 1);
+    let mut net = Net::of_version(2, 4, 1);
     allow(&mut net, |it| it.module_quota = 2 * rules(1).module.len() as u32 + 9);
     upgrade(&mut net, rules(1), FROM_NEXT);
     waits(&net, 2);
@@ -196,7 +196,7 @@ fn an_upgrade_waits_until_the_quota_holds_what_a_queue_may_name() {
 
 #[test]
 fn an_idle_chain_waits_once_for_four_upgrades_and_never_for_a_cut_or_a_named_block() {
-    let mut net = Net::new(4, 1);
+    let mut net = Net::of_version(2, 4, 1);
     (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
     let wait_ms = waits(&net, 5);
     assert!((60_000..=66_000).contains(&wait_ms), "{wait_ms}");
@@ -232,7 +232,7 @@ fn no_three_upgrades_drop_a_queued_block() {
 /// Bug 541. No queue can drain while the relay chain stands still.
 #[test]
 fn a_stall_does_not_end_an_orders_wait() {
-    let mut net = Net::new(4, 1);
+    let mut net = Net::of_version(2, 4, 1);
     (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
     let later_ms = net.state.time_ms() + 600_000;
     net.state = net.state.apply(&net.validator_set, later_ms, &[]).unwrap().state;

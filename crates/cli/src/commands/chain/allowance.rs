@@ -29,7 +29,8 @@ pub struct SetLimits {
     #[arg(long, value_name = "BYTES")]
     module_quota: Option<u32>,
     /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
-    /// made already must be made again [default: the first that cannot be saved yet]
+    /// made already must be made again [default: the first that cannot be saved yet. Queued
+    /// blocks keep their limits]
     #[arg(long, value_name = "NUMBER")]
     from: Option<u64>,
 }
