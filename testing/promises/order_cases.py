@@ -5,6 +5,8 @@ import http.client
 import http.server
 import json
 import struct
+import threading
+from typing import Any, Callable
 
 from net import HERE, Net, Server, rules
 from postman import until
@@ -152,14 +154,14 @@ def slow_for_a_group(net: Net) -> bool:
     return " ms here" in reason and ends(net, gateway, [block]) == {"dropped": 1}
 
 
-def rejected_order(net: Net) -> bool:
-    """Proxies keep the requests of a rejected registration, and deliver them once it would fit (P265; bug 1019)."""
-    kept: set[bytes] = set()
+def behind_proxies(net: Net, hear: Callable[[bytes], None]) -> tuple[str, int]:
+    """Founds a network whose orders can be heard on their way. Gives a quota that only one chain can have."""
 
     class Proxy(http.server.BaseHTTPRequestHandler):
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            kept.update([body] * (self.path == "/v1/orders"))
+            if self.path == "/v1/orders":
+                hear(body)
             connection = http.client.HTTPConnection(net.host, self.connection.getsockname()[1] + 200, timeout=30)
             connection.request(self.command, self.path, body, dict(self.headers))
             answer = connection.getresponse()
@@ -180,7 +182,39 @@ def rejected_order(net: Net) -> bool:
         net.thread(Quiet((net.host, v.port - 200), Proxy).serve_forever)
     genesis = (net.folder / "genesis.json").read_text()
     (net.folder / "proxied.json").write_text(genesis.replace(f"{net.host}:181", f"{net.host}:179"))
-    most = ("--module-quota", json.loads(genesis)["params"]["total_module_bytes"] * 2 // 3)
+    return "--module-quota", json.loads(genesis)["params"]["total_module_bytes"] * 2 // 3
+
+
+def overtaken_order(net: Net) -> bool:
+    """Another order takes the room just as a signature leaves. What is then rejected never comes back (bug 1019)."""
+    kept: set[bytes] = set()
+    turn = threading.Lock()
+
+    def overtake(body: bytes) -> None:
+        if int(json.loads(body)["signature"], 16):
+            with turn:
+                if not kept:
+                    order(net, "old", "registrar", "limits %s %d" % most)
+                kept.add(body)
+
+    def stays_rejected(*command: Any) -> bool:
+        kept.clear()
+        refused = net.cli("chain", *command, *most, "--key", "registrar.key", genesis="proxied.json")
+        order(net, "old", "registrar", "limits --module-quota 100000")
+        late = {net.ask(net.v[0], "/v1/orders", body)["status"] for body in list(kept)}
+        print(refused["said"], "\nthe late requests:", late)
+        return "the order is rejected" in refused["said"] and late == {422}
+
+    most = behind_proxies(net, overtake)
+    net.register("old")
+    net.register("other")
+    return stays_rejected("limits", "other") & stays_rejected("register", "new", MODULE, "--producer", net.keys["a"])
+
+
+def rejected_order(net: Net) -> bool:
+    """Proxies keep the requests of a rejected registration, and deliver them once it would fit (P265; bug 1019)."""
+    kept: set[bytes] = set()
+    most = behind_proxies(net, kept.add)
     net.register("old", *most)
     keys = ("--producer", net.keys["a"], "--key", "registrar.key")
     refused = net.cli("chain", "register", "unwanted", MODULE, *keys, *most, genesis="proxied.json")
@@ -191,4 +225,4 @@ def rejected_order(net: Net) -> bool:
     return late == {422}
 
 
-CASES = every_order, cut_time, spared_queue, cold_gateway, slow_for_a_group, rejected_order
+CASES = every_order, cut_time, spared_queue, cold_gateway, slow_for_a_group, rejected_order, overtaken_order

@@ -53,8 +53,8 @@ impl Client {
 
     /// Whether a third and one would take a chain update now. They do not get its signature.
     ///
-    /// Ask this first. Whoever has seen a signed update can have it obeyed once it fits, and only the
-    /// loss of its name or of its sequence number ends that.
+    /// Ask this first. Whoever has seen a signed update can have it obeyed once it fits, and only its
+    /// last height, or the loss of its name or of its sequence number, ends that.
     pub async fn try_chain_update(
         &self,
         signed: &SignedChainUpdate,

@@ -138,12 +138,17 @@ pub enum ChainUpdate {
     },
     /// Signed by the registrar. Backers take no new blocks of a suspended chain.
     SetSuspended { chain: ChainName, sequence: u64, suspended: bool },
+    /// A registration that no relay block above `last_height` may hold, so that its signer can learn
+    /// that it has failed for good. It needs a genesis of version 3.
+    RegisterUntil { registration: Registration, last_height: u64 },
 }
 
 impl ChainUpdate {
     pub fn chain(&self) -> &ChainName {
         match self {
-            Self::Register(registration) => &registration.name,
+            Self::Register(registration) | Self::RegisterUntil { registration, .. } => {
+                &registration.name
+            }
             Self::SetProducers { chain, .. }
             | Self::Upgrade { chain, .. }
             | Self::Upload { chain, .. }
@@ -154,10 +159,19 @@ impl ChainUpdate {
         }
     }
 
+    pub fn registration(&self) -> Option<&Registration> {
+        match self {
+            Self::Register(registration) | Self::RegisterUntil { registration, .. } => {
+                Some(registration)
+            }
+            _ => None,
+        }
+    }
+
     /// A registration needs none, since a name is taken only once.
     pub fn sequence(&self) -> Option<u64> {
         match self {
-            Self::Register(_) => None,
+            Self::Register(_) | Self::RegisterUntil { .. } => None,
             Self::SetProducers { sequence, .. }
             | Self::Upgrade { sequence, .. }
             | Self::Upload { sequence, .. }
@@ -170,7 +184,8 @@ impl ChainUpdate {
 
     /// Whether only the registrar gives it. The chain pays for all others.
     pub fn is_registrars(&self) -> bool {
-        matches!(self, Self::Register(_) | Self::SetAllowance { .. } | Self::SetSuspended { .. })
+        self.registration().is_some()
+            || matches!(self, Self::SetAllowance { .. } | Self::SetSuspended { .. })
     }
 
     /// Queues keep one chain update for each place, so that nobody's displace another's.

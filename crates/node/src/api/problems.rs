@@ -50,10 +50,13 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
         // This very registration may have taken it.
         (Rejection::NameTaken, _) => return Code::Stale.because(why),
         // The network's limits are shared by all chains' allowances.
-        (Rejection::Limit { .. }, ChainUpdate::Register(_) | ChainUpdate::SetAllowance { .. }) => {
-            None
-        }
-        (_, ChainUpdate::Register(_)) => Some(0),
+        (
+            Rejection::Limit { .. },
+            ChainUpdate::Register(_)
+            | ChainUpdate::RegisterUntil { .. }
+            | ChainUpdate::SetAllowance { .. },
+        ) => None,
+        _ if chain_update.registration().is_some() => Some(0),
         _ => version,
     };
     Problem { chain_updates, ..Code::OrderRejected.because(why) }

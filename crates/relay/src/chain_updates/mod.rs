@@ -79,6 +79,7 @@ impl State {
         let rules = match (chain_update, self.chain(chain_update.chain())) {
             (
                 ChainUpdate::Register(Registration { rules, .. })
+                | ChainUpdate::RegisterUntil { registration: Registration { rules, .. }, .. }
                 | ChainUpdate::Upgrade { rules, .. },
                 _,
             ) => {
@@ -170,7 +171,8 @@ impl State {
     ) -> Option<Event> {
         let (name, steady_ms) = (chain_update.chain().clone(), self.now.steady_ms);
         Some(match chain_update {
-            ChainUpdate::Register(registration) => {
+            ChainUpdate::Register(registration)
+            | ChainUpdate::RegisterUntil { registration, .. } => {
                 self.register(registration);
                 Event::Registered { chain: name }
             }

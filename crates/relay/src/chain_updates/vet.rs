@@ -40,10 +40,17 @@ impl State {
         if chain_update.is_registrars() && signed.key != validator_set.genesis().registrar {
             return Err(Rejection::Unauthorised("registrar"));
         }
+        if let ChainUpdate::RegisterUntil { last_height, .. } = *chain_update {
+            if !validator_set.has_version(3) {
+                return Err(Rejection::OutOfRange("under this genesis, any last height"));
+            }
+            Rejection::at_most("the registration's last height", self.height(), last_height)?;
+        }
         self.vet_update_in_change(chain_update)?;
         let chain = || self.ordered_chain(validator_set, signed);
         match chain_update {
-            ChainUpdate::Register(registration) => {
+            ChainUpdate::Register(registration)
+            | ChainUpdate::RegisterUntil { registration, .. } => {
                 vet_one_part(&registration.rules)?;
                 self.vet_registration(validator_set, registration)
             }

@@ -138,11 +138,11 @@ impl State {
     /// An opening must stay true of the modules and the allowances. And until its chains have all
     /// arrived, a successor cannot tell what room is left for others.
     pub(crate) fn vet_update_in_change(&self, update: &ChainUpdate) -> Result<(), Rejection> {
-        use ChainUpdate::{Register, SetAllowance, SetProducers, SetSuspended};
+        use ChainUpdate::{Register, RegisterUntil, SetAllowance, SetProducers, SetSuspended};
         self.vet_serves(update.chain())?;
         let waits = match update {
             SetProducers { .. } | SetSuspended { .. } => false,
-            Register(_) | SetAllowance { .. } if !self.is_settled() => true,
+            Register(_) | RegisterUntil { .. } | SetAllowance { .. } if !self.is_settled() => true,
             _ => matches!(self.changes.phase, Phase::Adopted(_)),
         };
         if waits { Err(Rejection::Awaits("the end of the change of validators")) } else { Ok(()) }

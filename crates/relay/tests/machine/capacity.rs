@@ -282,7 +282,26 @@ fn a_fast_chain_leaves_room_for_others_by_default_and_a_usual_one_gets_all_that_
     }
 }
 
-/// The commands send no signature that would be rejected. This is one that was sent all the same.
+#[test]
+fn a_rejected_registration_ends_at_its_last_height() {
+    let until = |net: &Net, last_height| {
+        let registration = usual(chain(9), net.producer.public());
+        net.chain_update(&net.registrar, ChainUpdate::RegisterUntil { registration, last_height })
+    };
+    let mut net = stating(1, 5);
+    let late = [until(&net, net.state.height() + 2)];
+    assert!(net.try_step(&late).is_err());
+    net.step(&[allow(&net, |it| it.reservation.cpu_ms = 1, None)]);
+    assert!(net.try_step(&late).unwrap().state.chain(&chain(9)).is_some());
+    net.step(&[]);
+    assert!(net.try_step(&late).is_err());
+
+    // The programs of version 2 cannot read it.
+    let old = Net::of_version(2, 4, 1);
+    assert!(matches!(rejection(&old, until(&old, 9)), lattice_relay::Rejection::OutOfRange(_)));
+}
+
+/// The commands give a registration a last height. This is one that was signed without.
 #[test]
 #[should_panic(expected = "it takes effect")] // Open bug 1019.
 fn a_signed_registration_that_was_rejected_ends_with_the_registrars_next_order() {

@@ -4,6 +4,7 @@ mod chain_updates;
 mod check;
 mod new;
 mod reservation;
+mod sending;
 
 use crate::{
     network::{self, Network},

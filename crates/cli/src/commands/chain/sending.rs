@@ -1,0 +1,107 @@
+//! Sending a chain update so that one which is called rejected can never take effect.
+//!
+//! Whoever has seen its signature can have it obeyed once it fits. So that leaves only when validators
+//! would take it. If it is overtaken even so, an order that changes nothing takes its sequence number.
+//! A registration has none, and gets a last height instead.
+
+use anyhow::anyhow;
+use lattice_client::{Basis, Client, Error};
+use lattice_protocol::{ChainUpdate, SignedChainUpdate, SigningKey};
+
+/// Validators agree on the relay chain's height in such steps.
+const STEP_HEIGHTS: u64 = 16;
+const LIFE_HEIGHTS: u64 = 3 * STEP_HEIGHTS - 1;
+const REJECTED: &str = "the order is rejected";
+
+pub struct Sending<'a> {
+    client: &'a Client,
+    key: &'a SigningKey,
+    /// The chain update, or what stands for it.
+    order: ChainUpdate,
+    signature_may_leave: bool,
+    /// Why it is being called off.
+    rejection: Option<Error>,
+}
+
+impl<'a> Sending<'a> {
+    pub fn new(client: &'a Client, key: &'a SigningKey, order: &ChainUpdate) -> Self {
+        // A module can have many parts, and the first has shown that they fit.
+        let signature_may_leave =
+            matches!(order, ChainUpdate::Upload { part, .. } if part.offset > 0);
+        Self { client, key, order: order.clone(), signature_may_leave, rejection: None }
+    }
+
+    /// Sends it once, and gives what holds it up, if anything.
+    pub async fn send(&mut self, basis: Basis) -> anyhow::Result<Option<String>> {
+        if let Err(error) = self.date().await {
+            return Ok(Some(error.to_string()));
+        }
+        let signed =
+            SignedChainUpdate::new(self.client.validator_set(), self.key, self.order.clone());
+        if !self.signature_may_leave {
+            match self.client.try_chain_update(&signed, basis).await {
+                Ok(()) => self.signature_may_leave = true,
+                Err(error) if error.is_lasting() => return Err(anyhow!(error).context(REJECTED)),
+                Err(error) => return Ok(Some(error.to_string())),
+            }
+        }
+        let Err(error) = self.client.chain_update(&signed, basis).await else { return Ok(None) };
+        let delay = error.to_string();
+        if error.is_lasting() {
+            self.call_off(error).await?;
+        }
+        Ok(Some(delay))
+    }
+
+    /// Why the chain update's place was taken without its effect.
+    pub fn failure(&mut self) -> anyhow::Error {
+        match self.rejection.take() {
+            Some(error) => anyhow!(error).context(REJECTED),
+            None => anyhow!(
+                "the order had no effect: another reached the log first, or the chain's module is \
+                 refused under these limits, which `lattice chain check` explains"
+            ),
+        }
+    }
+
+    /// Gives a registration a last height, and begins anew once that has passed.
+    async fn date(&mut self) -> Result<(), Error> {
+        let can_end = self.client.validator_set().has_version(3);
+        let Some(registration) = self.order.registration().filter(|_| can_end).cloned() else {
+            return Ok(());
+        };
+        let height = STEP_HEIGHTS * self.client.change(None, |it| it.height / STEP_HEIGHTS).await?;
+        if !matches!(self.order, ChainUpdate::RegisterUntil { last_height, .. } if last_height >= height)
+        {
+            self.order =
+                ChainUpdate::RegisterUntil { registration, last_height: height + LIFE_HEIGHTS };
+            self.signature_may_leave = false;
+        }
+        Ok(())
+    }
+
+    async fn call_off(&mut self, rejection: Error) -> anyhow::Result<()> {
+        let until = match self.order {
+            ChainUpdate::RegisterUntil { .. } => return Ok(()),
+            ChainUpdate::Register(_) => Some("another registration has taken its name"),
+            _ => self.rejection.as_ref().map(|_| "the same key has changed this chain again"),
+        };
+        if let Some(until) = until {
+            return Err(anyhow!(self.rejection.take().unwrap_or(rejection)).context(format!(
+                "the order does not fit now, but it was sent, and can take effect until {until}"
+            )));
+        }
+        let Ok(now) = self.client.certain_chain(self.order.chain()).await else { return Ok(()) };
+        // Only an order with this sequence number could change what these repeat.
+        let (chain, suspended, producers) = (now.name, now.suspended, now.producers);
+        let idle = if self.order.is_registrars() {
+            ChainUpdate::SetSuspended { chain, sequence: now.registrar_sequence, suspended }
+        } else {
+            ChainUpdate::SetProducers { chain, sequence: now.sequence, producers }
+        };
+        if idle.sequence() == self.order.sequence() {
+            (self.order, self.rejection) = (idle, Some(rejection));
+        }
+        Ok(())
+    }
+}
