@@ -1,6 +1,6 @@
 # Bug 46: the odds of the 60 s are too kind
 
-**Fixed in part.** The ceiling's odds are now true at every size. A third of liars can no longer keep a view's deadline from growing. A founder can still choose the first leaders.
+**Fixed in part.** The ceiling's odds are now true at every size. A third of liars can no longer keep a view's deadline from growing. A founder's choice of leaders ends ten views after the first chain can come.
 
 **How it showed.** The review found it. By the exact binomial, the ceiling at 20 s failed a bare quorum once in 10⁵ among 13 validators, where the protocol said once in 10⁹.
 
@@ -30,15 +30,26 @@ Remembering six tight views still let quick liars fail over a tenth of the hones
 
 **Its limit.** The 45 views take about a minute, and the honest among them fail. One view looks the same whether a liar withheld its block or an honest block was late, so a count that decides sooner is also fooled more often.
 
-## What is left
+## The first leaders
 
 Until the first beacon the order of leaders follows from the genesis, so whoever has the last word on that can try many. `a_founder_cannot_choose_the_first_leaders` in `consensus/src/rotation.rs` is expected to fail.
-Each further liar at the head of the order costs about three times as many tries. No fix was built, for these reasons:
+Each further liar at the head of the order costs about three times as many tries. At first no fix was built, for these reasons:
 
 - Seeding the order with the beacon's public key, and not the genesis's hash, would pass that test, which varies only the nonce. It would cure little: the founder who deals last sees the others' commitments, and can try many of its own.
   The same holds for every other part of the genesis that somebody picks, and for an order without a seed, since validators are listed by keys that they pick.
 - So the seed must be a value that nobody can compute until the genesis is fixed, such as the beacon's signature on the genesis's hash. That needs shares of it to be exchanged, in the ceremony or among the running validators, which is a new message.
   It also changes the leaders of every seeded test, unless the genesis has a setting for it.
+
+[Version 3](switching-on-a-rule.md) is that setting, and the message exists already: the beacon of height 0 is a quorum's signature on the genesis hash. Validators make it as they start.
+No registration is taken before it is on the relay chain, or the founder's leaders would hold it back. It takes effect after ten views, where later seeds take a period.
+A successor's *ready* is that same beacon, and now reseeds it too. Its hash had been thought safe, but the leader of the adoption can vary the opening.
+
+To hold chains back until the seed is in effect would end the ten views too, but every new network would idle for ten seconds. With fewer views, validators that apply a block late disagree on more leaders.
+The tests are in `relay/tests/machine/first_leaders.rs`. The cost is one beacon, for which a first registration waits.
+
+## What is left
+
+The first leaders themselves are still the founder's, so that test still fails. The chains of a carry-over do not wait for the beacon, but there the chooser is the registrar, who can stop them anyway.
 
 The leader of the block that sets a later seed can pick among the few beacons that are waiting. No test shows that.
 

@@ -12,9 +12,10 @@ use lattice_protocol::{
 const FORGED: BadSignature = BadSignature("approval certificate");
 
 impl State {
-    /// The heights that included a pending block, and whose beacon is not on the relay chain.
-    pub fn awaited_beacons(&self) -> Vec<u64> {
-        self.awaited_signals().chain(self.pending.undrawn().keys().copied()).collect()
+    /// The heights whose beacon is needed, and is not on the relay chain.
+    pub fn awaited_beacons(&self, validator_set: &ValidatorSet) -> Vec<u64> {
+        let first = self.awaits_first_beacon(validator_set).then_some(0);
+        self.awaited_signals().chain(first).chain(self.pending.undrawn().keys().copied()).collect()
     }
 
     /// The blocks that await the beacon of this height.
@@ -50,7 +51,14 @@ impl State {
         is_genuine.then(|| assignment.tranche(validator_set, draw))
     }
 
-    pub(crate) fn vet_beacon(&self, beacon: &Beacon) -> Result<(), Rejection> {
+    pub(crate) fn vet_beacon(
+        &self,
+        validator_set: &ValidatorSet,
+        beacon: &Beacon,
+    ) -> Result<(), Rejection> {
+        if beacon.height == 0 && self.awaits_first_beacon(validator_set) {
+            return Ok(());
+        }
         if beacon.height > self.height() {
             return Err(Rejection::Awaits("its height"));
         }
@@ -169,7 +177,7 @@ impl Draft<'_> {
         if beacon.height >= self.state.height() {
             return Err(Rejection::Awaits("its height"));
         }
-        self.state.vet_beacon(beacon)?;
+        self.state.vet_beacon(self.validator_set, beacon)?;
         beacon.check(self.validator_set)?;
         self.state.groups.observe(beacon);
         let (now, time_ms) = (self.state.now, self.state.time_ms);

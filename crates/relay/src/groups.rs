@@ -22,7 +22,9 @@ impl Groups {
     }
 
     pub fn observe(&mut self, beacon: &Beacon) {
-        self.newest = self.newest.max((beacon.height, beacon.seed()));
+        if beacon.height >= self.newest.0 {
+            self.newest = (beacon.height, beacon.seed());
+        }
     }
 
     /// The genesis hash, until there is a beacon.

@@ -4,13 +4,18 @@
 //! seed is announced in the state, and takes effect only a period later: as many views as the
 //! backing groups last heights, which is a minute or more.
 //!
-//! The order is thus public for one to two periods. It follows the genesis until the first beacon
-//! has taken effect, and stays as it is while no block is included. Disagreement on it costs only
-//! time.
+//! The order is thus public for one to two periods. It stays as it is while no block is included.
+//! Disagreement on it costs only time.
+//!
+//! At first it follows the genesis, of which a founder can try many. So from version 3 on, no chain
+//! is registered or arrives before the beacon of height 0, and that takes effect almost at once.
 
 use crate::{Applied, State};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Digest, ValidatorSet};
+
+/// Enough for a finalization to spread, and all that a founder's choice of leaders can cost a block.
+const FIRST_DELAY_VIEWS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LeaderSeeds {
@@ -30,6 +35,19 @@ impl State {
     pub fn leader_seeds(&self) -> LeaderSeeds {
         self.leaders
     }
+
+    /// An epoch to which chains are handed over makes that beacon only once it is ready.
+    pub(crate) fn awaits_first_beacon(&self, validator_set: &ValidatorSet) -> bool {
+        validator_set.has_version(3)
+            && validator_set.seats().is_none()
+            && self.groups.newest_randomness() == validator_set.hash()
+    }
+
+    /// The views after which the next seed takes effect.
+    pub(crate) fn seed_delay(&self, validator_set: &ValidatorSet) -> u64 {
+        let is_first = validator_set.has_version(3) && self.leaders.newer == validator_set.hash();
+        if is_first { FIRST_DELAY_VIEWS } else { validator_set.params().period_heights }
+    }
 }
 
 impl Applied {
@@ -38,7 +56,7 @@ impl Applied {
     pub fn in_view(mut self, view: u64) -> Self {
         let (seeds, beacon) = (self.state.leaders, self.state.groups.newest_randomness());
         if view >= seeds.newer_from && beacon != seeds.newer {
-            let newer_from = view.saturating_add(self.period_heights);
+            let newer_from = view.saturating_add(self.seed_delay);
             self.state.leaders = LeaderSeeds { older: seeds.newer, newer: beacon, newer_from };
         }
         self
@@ -64,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_beacon_becomes_the_seed_after_a_delay_and_is_never_withdrawn() {
-        let net = &mut Net::new(4, 1);
+        let net = &mut Net::of_version(2, 4, 1);
         let period = net.validator_set.params().period_heights;
         let genesis = LeaderSeeds::genesis(&net.validator_set);
         assert_eq!(seeds_after(net, 5), genesis);

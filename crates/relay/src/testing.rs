@@ -49,8 +49,11 @@ impl Net {
         net.refounded(|genesis| genesis.version = version).started()
     }
 
-    fn started(mut self) -> Self {
-        self.step(&self.commitments_due());
+    /// With all that a first chain waits for on the relay chain.
+    pub fn started(mut self) -> Self {
+        let awaited = self.state.awaited_beacons(&self.validator_set).into_iter();
+        let beacons = awaited.map(|height| Entry::Beacon(self.beacon(height)));
+        self.step(&Vec::from_iter(beacons.chain(self.commitments_due())));
         self
     }
 

@@ -26,7 +26,8 @@ pub fn send(outbound: &Outbound, rng: &mut impl Rng) {
     // A real beacon under another height is a point of the group, so only a pairing can tell.
     let real = state.pending().find_map(|block| Some(block.beacon?.signature));
     let forge = |&height| Some(Entry::Beacon(Beacon { height, signature: real? }));
-    let mut entries: Vec<_> = state.awaited_beacons().iter().filter_map(forge).collect();
+    let mut entries: Vec<_> =
+        state.awaited_beacons(&liar_state.validator_set).iter().filter_map(forge).collect();
     entries.extend((0..VOTES).map(|_| {
         Entry::Votes(Signed {
             body: useless_votes(&state, liar_state.me, rng),

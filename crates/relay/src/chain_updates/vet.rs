@@ -52,7 +52,9 @@ impl State {
             ChainUpdate::Register(registration)
             | ChainUpdate::RegisterUntil { registration, .. } => {
                 vet_one_part(&registration.rules)?;
-                self.vet_registration(validator_set, registration)
+                self.vet_registration(validator_set, registration)?;
+                let is_early = self.awaits_first_beacon(validator_set);
+                (!is_early).then_some(()).ok_or(Rejection::Awaits("the network's first beacon"))
             }
             ChainUpdate::SetProducers { producers, .. } => chain().and(vet_producers(producers)),
             ChainUpdate::Upload { part, .. } => {

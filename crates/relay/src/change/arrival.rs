@@ -183,6 +183,9 @@ impl State {
 impl Draft<'_> {
     pub fn own_signal(&mut self, beacon: &Beacon) -> Result<(), Rejection> {
         beacon.check(self.validator_set)?;
+        if self.validator_set.has_version(3) && beacon.height == READY_HEIGHT {
+            self.state.groups.observe(beacon);
+        }
         self.state.edit_progress().signals[beacon.height as usize] = Some(*beacon);
         Ok(())
     }

@@ -98,7 +98,7 @@ impl Net {
         self.adopt(&chartered.0, 0);
         let mut new = self.successor(chartered);
         new.step(&new.commitments_due());
-        assert_eq!(new.state.awaited_beacons(), [READY_HEIGHT]);
+        assert_eq!(new.state.awaited_beacons(&new.validator_set), [READY_HEIGHT]);
         self.step(&[new.signal()]);
         new
     }

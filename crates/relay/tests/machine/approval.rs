@@ -12,11 +12,14 @@ fn one_relay_block_carries_beacon_and_certificate_and_finalizes() {
     let mut net = Net::new(4, 1);
     net.include(&chain(0));
     let (block, beacon) = (net.block(0), Entry::Beacon(net.beacon(2)));
-    assert_eq!(net.state.awaited_beacons(), [2]);
+    assert_eq!(net.state.awaited_beacons(&net.validator_set), [2]);
     let applied = net.step(&[beacon, certificate(&net, 0, &block.backers)]);
     assert_eq!(net.proof(&applied, 0).verify(&net.validator_set), Ok(block.id));
     assert_eq!(net.state.chain(&chain(0)).unwrap().finalized, block.header.body.tip());
-    assert_eq!((net.state.pending().count(), net.state.awaited_beacons().len()), (0, 0));
+    assert_eq!(
+        (net.state.pending().count(), net.state.awaited_beacons(&net.validator_set).len()),
+        (0, 0)
+    );
 }
 
 #[test]

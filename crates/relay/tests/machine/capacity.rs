@@ -12,9 +12,7 @@ use lattice_relay::{
 /// disputed block, so a worker carries five such chains.
 fn stating(workers: u32, chains: usize) -> Net {
     let params = Params { machines: Machines { workers, ..Machines::AMPLE }, ..Params::default() };
-    let mut net = Net::founded(10, chains, params, |it| *it = usual(it.name.clone(), it.owner));
-    net.step(&net.commitments_due());
-    net
+    Net::founded(10, chains, params, |it| *it = usual(it.name.clone(), it.owner)).started()
 }
 
 fn usual(name: ChainName, key: PublicKey) -> Registration {
@@ -184,7 +182,7 @@ fn pending_blocks_hold_their_capacity_after_a_cut_until_they_end() {
 fn rules_that_are_still_in_force_hold_one_block_of_their_size() {
     let machines = Machines { link_mbit: 16, ..Machines::AMPLE };
     let params = Params { machines, ..Params::default() };
-    let mut net = Net::founded(10, 1, params, |it| it.rules.limits = Limits::default());
+    let mut net = Net::founded(10, 1, params, |it| it.rules.limits = Limits::default()).started();
     net.step(&[allow(&net, |it| it.limits.bundle_bytes = 1000, None)]);
     let new = register(&net, 1);
     assert_beyond(&net, new.clone(), "link");

@@ -282,9 +282,17 @@ fn a_successor_is_ready_only_with_all_but_the_allowed_absences() {
         let mut new = old.successor(&chartered);
         new.step(&Vec::from_iter((0..present).map(|one| new.commitment(one, 0))));
         new.idle(4000);
-        assert_eq!(new.state.awaited_beacons().is_empty(), waits, "{allowed} {present}");
+        assert_eq!(
+            new.state.awaited_beacons(&new.validator_set).is_empty(),
+            waits,
+            "{allowed} {present}"
+        );
         new.idle(ADOPTION_MS);
-        assert_eq!(new.state.awaited_beacons() == [READY_HEIGHT], ever, "{allowed} {present}");
+        assert_eq!(
+            new.state.awaited_beacons(&new.validator_set) == [READY_HEIGHT],
+            ever,
+            "{allowed} {present}"
+        );
         assert_eq!(rejection(&new, Entry::Beacon(new.beacon(RECEIPT_HEIGHT))), Rejection::Obsolete);
     }
 }

@@ -36,7 +36,12 @@ impl World {
     /// What the honest owe the relay chain, as it stands.
     fn honest_entries(&self) -> Vec<Entry> {
         let (net, mut entries) = (&self.net, self.net.commitments_due());
-        entries.extend(net.state.awaited_beacons().iter().map(|&h| Entry::Beacon(net.beacon(h))));
+        entries.extend(
+            net.state
+                .awaited_beacons(&net.validator_set)
+                .iter()
+                .map(|&h| Entry::Beacon(net.beacon(h))),
+        );
         for block in net.state.pending() {
             let (serial, valid) = (block.serial, !self.invalid.contains(&block.id));
             let honest = || net.everyone().filter(|&v| !self.is_malicious(v));

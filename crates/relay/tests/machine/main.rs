@@ -6,6 +6,7 @@ mod chain_updates;
 mod changes;
 mod disputes;
 mod draws;
+mod first_leaders;
 mod hostile;
 mod inclusion;
 mod lapses;

@@ -36,7 +36,7 @@ pub fn send(outbound: &Outbound, consensus: &Consensus, rng: &mut impl Rng) {
     }
     let real = state.pending().find_map(|block| Some(block.beacon?.signature));
     let beacon = |&height| Some(Entry::Beacon(Beacon { height, signature: real? }));
-    entries.extend(state.awaited_beacons().iter().filter_map(beacon));
+    entries.extend(state.awaited_beacons(&liar.validator_set).iter().filter_map(beacon));
     let open = state.pending().filter(|block| block.is_being_checked()).take(CERTIFICATES);
     let needed = liar.validator_set.thresholds().faulty() + 1;
     entries.extend(open.filter_map(|block| certificate(&state, block, needed)));
