@@ -15,11 +15,14 @@ The route now orders the open disputes by when they were opened. The alert on op
 
 The protocol allows a validator one open accusation. With this bug a liar gains another each time that a block which it accused is put on trial. It is still disabled when the first of them is found valid.
 
-The design is for `may_accuse` to count the trials that have an accuser, and for the drill's audit in `ledger.rs` to agree. That changes which votes are valid, so it waits for [a way to switch on a rule](switching-on-a-rule.md).
-Having honest leaders leave such votes out changes no rule, but a lying leader would still include them.
+The strict rule would have `may_accuse` count the trials that have an accuser. It was not put into [version 3](switching-on-a-rule.md), because liars could then tie up the honest accusers.
 
-The present rule was chosen on purpose, and `a_false_accuser_does_not_escape_by_a_lapse_and_an_honest_one_is_not_tied_up` asserts it.
-A trial has no time limit. Under the strict rule, an honest accuser could accuse no other invalid block until its trial ends, and could only withhold its approval.
-Before the switch, the simulator must show that liars cannot tie up enough honest checkers in that way. That test then keeps its assertion for the old version only.
+1. A hostile producer and two backers fill one chain's window with slow invalid blocks, from 16 to 256 of them.
+2. Different checkers finish different blocks first, and each accuses its own. The first block lapses before those disputes end, and takes them all to trial.
+3. Trials run one at a time and have no clock. In a network of up to 24, even the least window has a block for every honest validator, and the largest has among 384.
 
-`a_lapse_gives_an_accuser_no_second_accusation` is expected to fail.
+An invalid block on another chain would then get no accusation, no approval and no lapse. It would stay pending and its backers unpunished, which breaks the 60 s and the promise that any bad verdict opens a dispute.
+`one_chains_trials_cannot_tie_up_every_honest_accuser` reaches that state, and shows that the present rule still convicts. How often real timing gives step 2 was not measured. Liars may choose the delays, so once is enough.
+
+The present rule costs nothing that the limit is for. The limit bounds the work that false accusations cause, and a lapsed block is tried by everybody whether it was accused or not. So a liar never has more than one dispute open that would not be open without it.
+It breaks the letter of "one open accusation", and none of the README's five promises. `a_lapse_gives_an_accuser_no_second_accusation` is expected to fail for that reason.

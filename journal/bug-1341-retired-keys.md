@@ -12,3 +12,14 @@ So does a later block of a carried-over network, with any genesis but [the carri
 | Refuse relay heights above the closing's | Pending blocks become final after the closing, and a forger chooses its heights. |
 | Refuse all proofs of earlier epochs | Archives and receipts would stop verifying. |
 | Put the chains' tips at their arrival into the genesis file, outside its hash, with the new epoch's signature | Not built. It needs a new format and a new signed statement, and helps only with a file that was fetched after the hand-over. A forger could still invent a sibling of an older block. |
+
+## Why a genesis and a proof cannot show it
+
+Take one network up to its adoption, and let it go on in two ways. In one, a further block becomes final before the closing. In the other none does, and the retired keys later play the first way in private.
+Both give the same successor's genesis and the same proof, byte for byte. A verifier must accept it in the first, so it accepts it in the second.
+`a_forgery_by_retired_keys_has_the_bytes_of_a_genuine_proof` plays both. A bound on heights or numbers would pass the test above, and stop no forger.
+
+Only keys that no longer exist help, or a verifier that asks the running network. Keys that are erased as they age still rely on operators keeping no copy, which is the present assumption.
+
+The same holds for a carried-over network's own genesis. Its programs are those of the first release, and to them fuel that comes back after the signing is a carry-over that was called off.
+No order of that release is beyond its registrar's recall, and stopping the old validators would lose their bundles.

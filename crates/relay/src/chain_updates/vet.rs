@@ -46,7 +46,7 @@ impl State {
             }
             Rejection::at_most("the registration's last height", self.height(), last_height)?;
         }
-        self.vet_update_in_change(chain_update)?;
+        self.vet_update_in_change(validator_set, chain_update)?;
         let chain = || self.ordered_chain(validator_set, signed);
         match chain_update {
             ChainUpdate::Register(registration)
@@ -73,7 +73,8 @@ impl State {
             }
             ChainUpdate::SetAllowance { allowance, from_number, .. } => {
                 let chain = chain()?;
-                self.vet_new_allowance(validator_set, chain, allowance, *from_number)?;
+                let whole = self.with_away_chains();
+                whole.vet_new_allowance(validator_set, chain, allowance, *from_number)?;
                 // An owner's upgrade can overtake it, so this is no fault of its sender.
                 let limited = chain.limited(allowance.limits, *from_number);
                 limited.iter().try_for_each(|(_, rules)| rules.vet_memory())

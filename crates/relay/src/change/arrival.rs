@@ -16,6 +16,7 @@ use lattice_protocol::{
     RECEIPT_HEIGHT, Signal, Signers, Tip, ValidatorIndex, ValidatorSet,
 };
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -106,6 +107,15 @@ impl State {
 
     pub fn is_away(&self, chain: &ChainName) -> bool {
         self.changes.arrivals.as_ref().is_some_and(|arrivals| arrivals.away.contains_key(chain))
+    }
+
+    /// As if every chain had arrived. Their allowances are frozen, so their room is known.
+    pub(crate) fn with_away_chains(&self) -> Cow<'_, Self> {
+        let mut whole = Cow::Borrowed(self);
+        for (name, chain) in self.changes.arrivals.iter().flat_map(|it| it.away.iter()) {
+            whole.to_mut().chains.edit().insert(name.clone(), chain.clone());
+        }
+        whole
     }
 
     /// Whether this epoch has all its chains.

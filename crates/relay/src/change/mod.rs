@@ -136,13 +136,18 @@ impl State {
     }
 
     /// An opening must stay true of the modules and the allowances. And until its chains have all
-    /// arrived, a successor cannot tell what room is left for others.
-    pub(crate) fn vet_update_in_change(&self, update: &ChainUpdate) -> Result<(), Rejection> {
+    /// arrived, a successor calls no name unknown. In version 2 it shares out no room either.
+    pub(crate) fn vet_update_in_change(
+        &self,
+        validator_set: &ValidatorSet,
+        update: &ChainUpdate,
+    ) -> Result<(), Rejection> {
         use ChainUpdate::{Register, RegisterUntil, SetAllowance, SetProducers, SetSuspended};
         self.vet_serves(update.chain())?;
         let waits = match update {
             SetProducers { .. } | SetSuspended { .. } => false,
-            Register(_) | RegisterUntil { .. } | SetAllowance { .. } if !self.is_settled() => true,
+            Register(_) | RegisterUntil { .. } if !self.is_settled() => true,
+            SetAllowance { .. } if !self.is_settled() => !validator_set.has_version(3),
             _ => matches!(self.changes.phase, Phase::Adopted(_)),
         };
         if waits { Err(Rejection::Awaits("the end of the change of validators")) } else { Ok(()) }

@@ -56,3 +56,23 @@ fn only_version_1_is_followed_without_having_named_its_successor() {
     let (first, _, proof) = carried(2);
     assert_eq!(proof.verify(&first), Err(ProofError::OtherGenesis));
 }
+
+/// So no verifier can refuse it (bug 1341).
+#[test]
+fn a_forgery_by_retired_keys_has_the_bytes_of_a_genuine_proof() {
+    let mut idle = Net::new(4, 1);
+    let charter = idle.charter(0..0, &[None; 4], idle.validator_set.params().clone());
+    idle.adopt(&charter.0, 0);
+    let (mut busy, mut forgers) = (idle.clone(), idle.clone());
+    let finalize = |net: &mut Net| {
+        let serial = net.include(&chain(0));
+        let applied = net.approve(serial);
+        net.proof(&applied, 0)
+    };
+    let genuine = finalize(&mut busy);
+    let [with, without] = [busy, idle].map(|mut old| old.hand_over(&charter));
+    let tips = [&with, &without].map(|it| it.state.chain(&chain(0)).unwrap().finalized.number);
+    assert_eq!(tips, [1, 0]);
+    assert_eq!(with.validator_set.genesis(), without.validator_set.genesis());
+    assert_eq!(finalize(&mut forgers), genuine);
+}

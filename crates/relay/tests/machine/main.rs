@@ -11,6 +11,7 @@ mod hostile;
 mod inclusion;
 mod lapses;
 mod links;
+mod long_trials;
 mod mail;
 mod outgoing;
 mod places;

@@ -1,0 +1,91 @@
+//! What a trial holds up, since it has no clock (bugs 1151 and 1600 to 1602).
+
+use crate::{entry, rejection, votes};
+use lattice_protocol::{
+    Verdict::{Invalid, Valid},
+    *,
+};
+use lattice_relay::{
+    Rejection,
+    testing::{Net, chain, rules},
+};
+
+/// A successor that has chain 0, and waits for the trial of chain 1.
+fn waiting(version: u8) -> Net {
+    let mut old = Net::of_version(version, 4, 2);
+    let slow = old.include(&chain(1));
+    old.lapse(slow);
+    let new = old.hand_over(&old.charter(0..4, &[], old.validator_set.params().clone()));
+    assert!(new.state.is_away(&chain(1)));
+    new
+}
+
+/// Gives chain 0 all the room that chain 1 leaves, and so many bytes more.
+fn grant(net: &Net, excess: u32) -> Entry {
+    let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
+    let all = net.validator_set.params().total_module_bytes;
+    allowance.module_quota = all - allowance.module_quota + excess;
+    let order =
+        ChainUpdate::SetAllowance { chain: chain(0), sequence: 0, allowance, from_number: None };
+    net.chain_update(&net.registrar, order)
+}
+
+#[test]
+fn a_trial_in_the_last_epoch_holds_up_no_other_chains_limits_and_keeps_its_own_room() {
+    let mut net = waiting(3);
+    assert!(matches!(rejection(&net, grant(&net, 1)), Rejection::Limit { .. }));
+    net.step(&[grant(&net, 0)]);
+    let old = waiting(2);
+    assert!(matches!(rejection(&old, grant(&old, 0)), Rejection::Awaits(_)));
+}
+
+#[test]
+#[should_panic(expected = "it waits for the trial")] // Open bug 1600.
+fn a_trial_in_the_last_epoch_holds_up_no_registration() {
+    let net = waiting(3);
+    let new = ChainUpdate::Register(Registration::new(chain(2), net.producer.public(), rules(0)));
+    assert!(
+        net.try_step(&[net.chain_update(&net.registrar, new)]).is_ok(),
+        "it waits for the trial"
+    );
+}
+
+/// If a trial counted as its accuser's open accusation, nobody could open this last dispute.
+#[test]
+fn one_chains_trials_cannot_tie_up_every_honest_accuser() {
+    let (mut net, honest) = (Net::new(10, 2), 0..7);
+    let slow = Vec::from_iter(honest.clone().map(|_| net.include(&chain(0))));
+    for (accuser, &serial) in honest.clone().zip(&slow) {
+        net.step(&votes(&net, [accuser], serial, Invalid));
+    }
+    net.lapse(slow[0]);
+    assert!(net.state.open_disputes().iter().map(|(_, it)| it.accuser).eq(honest.clone()));
+    let invalid = net.include(&chain(1));
+    let applied = net.step(&votes(&net, honest, invalid, Invalid));
+    assert_eq!(crate::rulings(&applied), [(invalid, RulingKind::Invalid)]);
+}
+
+#[test]
+#[should_panic(expected = "it has lost its place")] // Open bug 1601.
+fn a_lapsed_block_that_was_valid_can_still_become_final() {
+    let mut net = Net::new(4, 1);
+    let slow = net.include(&chain(0));
+    let header = net.block(slow).header.body.clone();
+    net.lapse(slow);
+    net.step(&votes(&net, 0..4, slow, Valid));
+    assert!(net.try_step(&[entry(net.candidate(header))]).is_ok(), "it has lost its place");
+}
+
+#[test]
+#[should_panic(expected = "it goes unpunished")] // Open bug 1602.
+fn a_liar_that_pads_its_votes_is_punished_for_a_false_one() {
+    let mut net = Net::new(4, 1);
+    let slow = [0; 9].map(|_| net.include(&chain(0)));
+    net.lapse(slow[0]);
+    for &serial in &slow[1..] {
+        net.step(&[net.votes(3, &[(serial, Valid); MAX_VOTES])]);
+    }
+    net.step(&votes(&net, [3], slow[0], Invalid));
+    net.step(&votes(&net, 0..3, slow[0], Valid));
+    assert!(net.state.is_disabled(3), "it goes unpunished");
+}

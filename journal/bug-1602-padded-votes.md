@@ -1,0 +1,17 @@
+# Bug 1602: a liar that pads its votes escapes punishment
+
+**Open.** The manual admitted it. `a_liar_that_pads_its_votes_is_punished_for_a_false_one` is expected to fail.
+
+One signature covers up to 256 verdicts, and is evidence only as a whole. The state keeps 2,048 verdicts of each validator. So eight padded votes in open trials fill that, and a ninth counts and leaves no evidence.
+It changes no outcome, since those need two thirds. Backings, approvals and accusations are always kept.
+
+These were ruled out on paper, and none was built.
+
+| option | why not |
+|---|---|
+| Keep every vote | 200 liars and one chain's 256 trials add 118 MB to the state, and ten such chains pass the limit on a snapshot. |
+| Count no vote beyond the limit | Honest votes in long trials can fill it too, and then no dispute ends. |
+| Beyond it, count only votes without padding | An honest vote looks padded once some of its disputes have ended, so it would wait and be signed again, in just the floods that [already miss the minute](bug-212-dispute-flood-is-slow.md). The state would still grow with liars times trials. |
+| Sign a Merkle root of the verdicts, and let anybody bring evidence after the outcome | This is the fix. It needs a new kind of vote, of entry and of offence, and validators that keep the votes which the state does not. |
+
+The backers of a lapsed invalid block keep their standing until its trial ends. That has no fix, since nobody knows before then that they lied.
