@@ -12,4 +12,4 @@
 
 **What it cost.** A pass reads the whole archive, and works for a tenth of its time.
 
-**Its limits.** In an archive so large that a pass takes a day, a new block can expire before its first check. A file that gives a read error is logged, and not fetched again.
+**Its limits.** In an archive so large that a pass takes a day, a new block can expire before its first check. Read errors were [bug 1545](bug-1545-a-bad-sector-in-an-archive.md).

@@ -284,7 +284,42 @@ def busy_partner(net: Net) -> bool:
     return bool(west.chain.peer("north")["received"] == 3 < west.chain.peer("east")["received"] and is_sound(net))
 
 
+def current_inbox(net: Net) -> bool:
+    """The inbox has all that was final when it was asked, also at once after a restart or a pause (bug 1525)."""
+    net.n = 4
+    net.found()
+    bank, shops = Chain(net, "bank", ""), [Chain(net, "shop", "bank,nobody,mall"), Chain(net, "mall", "all")]
+    for count, fault in enumerate([Server.resume, Server.kill, Server.pause] * 2, 1):
+        each(fault, [it.gateway for it in shops])
+        bank.make(sending([(it.name, b"payment") for it in shops]))
+        for shop in shops:
+            shop.gateway.resume()
+            shop.gateway.start()
+            peers = shop.insist("/inbox").json()["peers"]
+            assert peers["bank"].get("uncertain") or peers["bank"]["waiting"] == count, peers
+    whole = {"bank": dict(received=0, waiting=6, ready=6, sent=0)}
+    until("no doubt is left", lambda: all(it.insist("/inbox").json()["peers"] == whole for it in shops))
+    return True
+
+
+def unfetched_partner(net: Net) -> bool:
+    """`receive` does not say that nothing waits from a partner whose letters nobody fetches (bug 1523)."""
+    net.n = 4
+    net.found()
+    east, west = two_banks(net)
+    gateway = west.chain.gateway
+    gateway.kill()
+    gateway.command[gateway.command.index("--senders") + 1] = ""
+    bring_back([gateway])
+    east.command(*AT_HOME, "--to-chain", "west", *east.at)
+    assert "--senders east" in says(west, 1, "receive", "--wait-ms", 0)
+    hand_over(east.chain, west.chain, 0)
+    says(west, 0, "receive")
+    return bool(west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 5)
+
+
 CASES = (
+    *(current_inbox, unfetched_partner),
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
     *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
     *(vanished_mail, archived_mail, imported_mailbox, longer_letter),

@@ -104,6 +104,11 @@ impl Ledger {
             .body(Vec::new(), Some(Abroad { arrivals, time_ms: Some(time_ms), ..self.abroad()? })))
     }
 
+    /// The chains whose money this one takes.
+    pub fn partners(&self) -> impl Iterator<Item = &String> {
+        self.partners.iter().flat_map(|partners| &partners.chains)
+    }
+
     /// Whether this chain takes that one's money.
     pub fn has_partner(&self, chain: &str) -> bool {
         self.partners.as_ref().is_some_and(|partners| partners.chains.contains(chain))

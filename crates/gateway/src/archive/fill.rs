@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lattice_client::{Client, describes};
 use lattice_http::{Code, Problem};
-use lattice_protocol::{Proof, ValidatorSet};
+use lattice_protocol::{Header, Proof, ValidatorSet};
 use std::{convert::Infallible, ops::Range, time::Duration};
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ fn if_kept<T>(answer: Result<T, lattice_client::Error>) -> Result<Option<T>, Pro
     }
 }
 
-struct Filler<'a> {
+pub(super) struct Filler<'a> {
     gateway: &'a Gateway,
     archive: &'a Archive,
     /// No reader and no delivery waits for it.
@@ -41,7 +41,7 @@ impl Gateway {
                 _ => sleep(PAUSE).await,
             }
         };
-        let filler = Filler { gateway: self, archive, client: self.client.apart().polling() };
+        let filler = Filler::new(self, archive);
         loop {
             let newest = self.ledger.borrow().final_number();
             let gaps = Vec::from_iter(archive.numbers.lock().done.gaps(&(1..newest + 1)));
@@ -53,12 +53,15 @@ impl Gateway {
     }
 }
 
-impl Filler<'_> {
+impl<'a> Filler<'a> {
+    pub fn new(gateway: &'a Gateway, archive: &'a Archive) -> Self {
+        Self { gateway, archive, client: gateway.client.apart().polling() }
+    }
+
     /// A block that fails holds up no later one, and is left for the next call.
     async fn fill(&self, gap: Range<u64>) {
         let start = self.first_with_proof(gap.clone()).await;
         let keep = |number| async move {
-            self.gateway.until(Duration::MAX, |ledger| ledger.freshness.is_moving()).await;
             if let Err(problem) = self.keep(number).await {
                 tracing::debug!(number, %problem, "a block is not in the archive yet");
                 sleep(PAUSE).await;
@@ -102,7 +105,8 @@ impl Filler<'_> {
         }
     }
 
-    async fn keep(&self, number: u64) -> Result<(), Problem> {
+    pub async fn keep(&self, number: u64) -> Result<(), Problem> {
+        self.gateway.until(Duration::MAX, |ledger| ledger.freshness.is_moving()).await;
         let mut proof = self.proof(number).await?.ok_or(Code::Expired.because("just now"))?;
         let length = |proof: &Proof| proof.finality_certificate.headers.len();
         for _ in 0..SHORTER_TRIES {
@@ -127,6 +131,7 @@ impl Filler<'_> {
     /// be there under its twin's id.
     async fn bundle(&self, proof: &Proof) -> Result<Option<Bytes>, Problem> {
         let own = self.gateway.ledger.borrow().own_at(proof.header.number);
+        let mut unread = Ok(None);
         for header in [proof.header.clone()].into_iter().chain(own) {
             let (id, winner) = (header.id(), proof.header.clone());
             let queued = self.gateway.on_disk(move |disk| disk.load(&header)).await;
@@ -137,41 +142,61 @@ impl Filler<'_> {
                 };
                 Ok(bundle.filter(|it| id == winner.id() || describes(network, &winner, it)))
             };
-            if let Some(bundle) = self.gateway.in_archive(find).await? {
-                return Ok(Some(bundle));
+            match self.gateway.in_archive(find).await {
+                Ok(Some(bundle)) => return Ok(Some(bundle)),
+                other => unread = unread.and(other),
             }
         }
-        if_kept(self.client.bundle(proof.ruling.block).await)
+        // A file that cannot be read may have what the validators no longer do.
+        if_kept(self.client.bundle(proof.ruling.block).await)?.map_or(unread, |it| Ok(Some(it)))
     }
 }
 
 impl Archive {
     /// For blocks whose proofs have `expired`. Those that were in the gateway's queue are here, and
     /// each is final if its child is. The others are lost.
-    fn settle(&self, network: &ValidatorSet, mut expired: Range<u64>) -> Result<(), DiskError> {
-        let mut child = self.by_number(network, expired.end)?.map(|kept| kept.header);
-        while let Some(id) = child.filter(|_| !expired.is_empty()).map(|it| it.parent)
-            && let Some((parent, _)) = self.block(id)?
-        {
-            let has_bundle = self.bundle(network, id)?.is_some();
-            expired.end -= 1;
-            self.put_final(expired.end, IMPLIED, None)?;
-            if !has_bundle {
-                tracing::error!(
-                    number = expired.end,
-                    "the archive lacks a bundle that has expired"
-                );
-                self.numbers.lock().note(expired.end, ALONE);
+    fn settle(&self, network: &ValidatorSet, expired: Range<u64>) -> Result<(), DiskError> {
+        let mut reached = match self.by_number(network, expired.end)? {
+            Some(kept) => self.imply(network, kept.header, expired.start)?,
+            None => expired.end,
+        };
+        let lone = self.numbers.lock().lone.clone();
+        for number in lone.into_iter().flatten().rev() {
+            if (expired.start..reached).contains(&number)
+                && let Some(proof) = self.proof(network, number)?
+            {
+                reached = self.imply(network, proof.header, expired.start)?;
             }
-            child = Some(parent);
         }
-        if !expired.is_empty() {
-            let (first, last) = (expired.start, expired.end - 1);
+        let mut numbers = self.numbers.lock();
+        for gap in Vec::from_iter(numbers.done.gaps(&expired)) {
+            let (first, last) = (gap.start, gap.end - 1);
             tracing::error!(first, last, "the archive lacks blocks that have expired");
-            let mut numbers = self.numbers.lock();
-            numbers.done.insert(expired.clone());
-            numbers.lost.insert(expired);
+            numbers.done.insert(gap.clone());
+            numbers.lost.insert(gap);
         }
         Ok(())
+    }
+
+    /// Marks a final block's ancestors that are here, down to `least`. Gives the lowest that it reached.
+    fn imply(
+        &self,
+        network: &ValidatorSet,
+        mut block: Header,
+        least: u64,
+    ) -> Result<u64, DiskError> {
+        while block.number > least
+            && let Some((parent, _)) = self.block(block.parent)?
+        {
+            let (number, has_bundle) =
+                (parent.number, self.bundle(network, block.parent)?.is_some());
+            self.put_final(number, IMPLIED, None)?;
+            if !has_bundle {
+                tracing::error!(number, "the archive lacks a bundle that has expired");
+                self.numbers.lock().note(number, ALONE);
+            }
+            block = parent;
+        }
+        Ok(block.number)
     }
 }

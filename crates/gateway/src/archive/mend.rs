@@ -1,6 +1,6 @@
 //! Finding damage before a reader does, and taking what is lacking from another archive.
 
-use super::{ALONE, Archive, WHOLE};
+use super::{ALONE, Archive, WHOLE, fill::Filler};
 use crate::{
     Gateway,
     disk::{DiskError, at},
@@ -37,22 +37,29 @@ impl Gateway {
         loop {
             let done = archive.numbers.lock().done.clone();
             for range in done.into_iter().rev() {
-                self.check_archive(range).await;
+                self.check_archive(archive, range).await;
             }
             sleep(HOUR).await;
         }
     }
 
     /// Reading a damaged file has it fetched again. Validators have only the newest, so those come first.
-    async fn check_archive(&self, numbers: Range<u64>) {
+    async fn check_archive(&self, archive: &Archive, numbers: Range<u64>) {
+        let filler = Filler::new(self, archive);
         for number in numbers.rev() {
             let began = Instant::now();
             let read = move |it: &Archive, network: &_| match it.by_number(network, number)? {
                 Some(kept) => it.bundle(network, kept.header.id()),
                 None => Ok(None),
             };
-            _ = self.in_archive(read).await;
-            sleep(began.elapsed() * REST).await;
+            let (is_read, work) = (self.in_archive(read).await.is_ok(), began.elapsed());
+            // An error may pass, so the block stays among those that are done.
+            if is_read || filler.keep(number).await.is_ok() {
+                archive.numbers.lock().unreadable.remove(number..number + 1);
+            } else {
+                archive.numbers.lock().unreadable.insert(number..number + 1);
+            }
+            sleep(work * REST).await;
         }
     }
 }

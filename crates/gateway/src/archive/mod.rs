@@ -51,6 +51,10 @@ struct Numbers {
     done: RangeSet<u64>,
     /// Those among them whose bundles neither the archive nor the validators have.
     lost: RangeSet<u64>,
+    /// Those whose proofs were kept without their bundles.
+    lone: RangeSet<u64>,
+    /// Those that the last check could neither read nor fetch.
+    unreadable: RangeSet<u64>,
     is_listed: bool,
 }
 
@@ -110,7 +114,7 @@ impl Archive {
 
     /// Goes by names alone. A lone proof does not count, so each start asks for its bundle again.
     fn list(&self) -> Result<Numbers, DiskError> {
-        let (root, mut done) = (self.root.join("final"), RangeSet::new());
+        let (root, mut numbers) = (self.root.join("final"), Numbers::default());
         for folder in fs::read_dir(&root).map_err(at(&root))? {
             let folder = folder.map_err(at(&root))?.path();
             let files = match fs::read_dir(&folder) {
@@ -121,19 +125,21 @@ impl Archive {
                 let name = file.map_err(at(&folder))?.file_name();
                 let parts = name.to_str().and_then(|name| name.split_once('.'));
                 let parts = parts.and_then(|(number, kind)| Some((number.parse().ok()?, kind)));
-                if let Some((number, WHOLE | IMPLIED)) = parts.filter(|it| it.0 < u64::MAX) {
-                    done.insert(number..number + 1);
+                match parts.filter(|it| it.0 < u64::MAX) {
+                    Some((number, WHOLE | IMPLIED)) => numbers.done.insert(number..number + 1),
+                    Some((number, ALONE)) => numbers.lone.insert(number..number + 1),
+                    _ => {}
                 }
             }
         }
-        Ok(Numbers { done, lost: RangeSet::new(), is_listed: true })
+        Ok(Numbers { is_listed: true, ..numbers })
     }
 
     /// How many blocks up to `newest` are yet to be fetched, and how many never can be.
     pub fn lacks(&self, newest: u64) -> [u64; 2] {
-        let Numbers { done, lost, .. } = &*self.numbers.lock();
+        let Numbers { done, lost, unreadable, .. } = &*self.numbers.lock();
         let behind = done.gaps(&(1..newest + 1)).map(|gap| gap.end - gap.start).sum();
-        [behind, lost.iter().map(|range| range.end - range.start).sum()]
+        [behind, lost.union(unreadable).map(|range| range.end - range.start).sum()]
     }
 }
 
@@ -141,7 +147,10 @@ impl Numbers {
     fn note(&mut self, number: u64, kind: &str) {
         self.done.insert(number..number + 1);
         match kind {
-            ALONE => self.lost.insert(number..number + 1),
+            ALONE => {
+                self.lost.insert(number..number + 1);
+                self.lone.insert(number..number + 1);
+            }
             _ => self.lost.remove(number..number + 1),
         }
     }

@@ -73,12 +73,16 @@ impl Gateway {
             let mut due = Vec::from_iter(hints.borrow().0.clone());
             due.retain(|(from, _)| self.office.given().1.has(from));
             let share = MOST_SHARE_BYTES.min(KEPT_BYTES / due.len().max(readings.len()).max(1));
+            let is_stuffed =
+                |from: &&ChainName| held.borrow().piles.get(*from).map_or(0, Pile::bytes) >= share;
+            *self.office.stuffed.lock() =
+                due.iter().map(|it| &it.0).filter(is_stuffed).cloned().collect();
             due.retain(|(from, tip)| {
                 let is_read = |it: &Reading| {
                     it.is_under_way || it.cursor.and_then(|it| it.block) >= Some(*tip)
                 };
                 !readings.get(from).is_some_and(is_read)
-                    && held.borrow().piles.get(from).map_or(0, Pile::bytes) < share
+                    && !self.office.stuffed.lock().contains(from)
             });
             due.sort_by_key(|(from, _)| readings.get(from).and_then(|reading| reading.ended));
             for (from, tip) in due.into_iter().take(READERS - readers.len()) {

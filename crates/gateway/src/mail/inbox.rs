@@ -1,5 +1,6 @@
 //! The messages that wait for the chain.
 
+use super::Senders;
 use crate::{Gateway, ledger::disk_fails};
 use axum::{Json, body::Body, extract::State};
 use lattice_client::blocking;
@@ -10,7 +11,11 @@ use lattice_http::{
 use lattice_mail::{Finality, Letter, Pile, Silence};
 use lattice_protocol::{BlockId, ChainName, MAX_BUNDLE_BYTES, decode};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -28,6 +33,8 @@ pub(super) struct Inbox {
     messages: Vec<Message>,
     /// Each chain that this one has sent to or heard from.
     peers: BTreeMap<ChainName, Peer>,
+    /// The chains whose letters the gateway fetches, or null for all. Any number may wait from others.
+    senders: Option<BTreeSet<ChainName>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,7 +55,7 @@ struct Peer {
     waiting: u64,
     /// The first of those, which the gateway has. If none is ready while some wait, import or skip them.
     ready: u64,
-    /// Present if more may wait, since its last blocks have expired unread. Importing its letters ends that.
+    /// Present if more may wait, since its last blocks are unread. If they have expired, import its letters.
     #[serde(skip_serializing_if = "Option::is_none")]
     uncertain: Option<bool>,
     /// To the peer, up to `parent`.
@@ -80,19 +87,27 @@ pub(super) async fn inbox(
     let end = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS));
     let read = gateway.across(|gateway| async move {
         let mut held = gateway.office.held.subscribe();
+        let mut unread = Box::pin(gateway.unread_senders()).await;
         loop {
-            let inbox = Box::pin(gateway.inbox(parent)).await?;
+            let inbox = Box::pin(gateway.inbox(parent, &unread)).await?;
             if !inbox.messages.is_empty() || Instant::now() >= end {
                 return Ok(Json(inbox));
             }
             _ = timeout_at(end, held.changed()).await;
+            if !unread.is_empty() {
+                unread = Box::pin(gateway.unread_senders()).await;
+            }
         }
     });
     gateway.limits.waits.take(1)?.hold(read).await?
 }
 
 impl Gateway {
-    async fn inbox(&self, parent: Option<BlockId>) -> Result<Inbox, Problem> {
+    async fn inbox(
+        &self,
+        parent: Option<BlockId>,
+        unread: &BTreeSet<ChainName>,
+    ) -> Result<Inbox, Problem> {
         let (terms, parent) = self.place(parent).await?;
         let (mailbox, time_ms) = tokio::try_join!(self.mailbox_of(parent), self.relay_time(0))?;
         let offer = self.offer(&terms, parent, &mailbox).await;
@@ -115,7 +130,7 @@ impl Gateway {
             let peer = Peer {
                 received,
                 waiting: pile.map_or(0, Pile::sent).max(tally.sent).saturating_sub(received),
-                uncertain: tally.is_uncertain().then_some(true),
+                uncertain: (tally.is_uncertain() || unread.contains(name)).then_some(true),
                 ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
                 sent: mailbox.sent(name),
                 set_aside: aside.get(name).map(|it| it.reason.clone()),
@@ -131,8 +146,13 @@ impl Gateway {
                 .keys()
                 .chain(piles.keys())
                 .chain(tallies.keys())
+                .chain(unread)
                 .map(peer)
                 .collect(),
+            senders: match &self.office.given().1 {
+                Senders::All => None,
+                Senders::Only(names) => Some(names.clone()),
+            },
         })
     }
 }

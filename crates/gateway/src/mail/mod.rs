@@ -2,6 +2,7 @@
 //! waits, and `prepare` makes envelopes. `store` is their disk, and the [`Office`] is what they share.
 
 mod collect;
+mod current;
 mod gaps;
 mod inbox;
 mod keep;
@@ -115,6 +116,8 @@ pub(super) struct Office {
     running: Arc<tokio::sync::Mutex<()>>,
     proving: tokio::sync::Mutex<()>,
     tallies: Mutex<tally::Tallies>,
+    /// The senders whose letters fill their share, so that no more are fetched.
+    stuffed: Mutex<BTreeSet<ChainName>>,
     trays: trays::Trays,
     aside: Mutex<BTreeMap<ChainName, Aside>>,
     /// The latest relay time that is proven, and when that was asked for.

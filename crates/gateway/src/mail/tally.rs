@@ -24,6 +24,11 @@ pub(super) struct Tally {
 }
 
 impl Tally {
+    /// Whether it has the count up to this block, or says that it is uncertain.
+    pub fn reaches(&self, number: u64) -> bool {
+        self.block.max(self.expired) >= number
+    }
+
     pub fn is_uncertain(&self) -> bool {
         self.expired > self.block
     }

@@ -226,6 +226,45 @@ async fn a_damaged_bundle_in_an_import_still_proves_its_parent() {
     assert_eq!((blocks.len(), &blocks[0]["bundle"], end), (1, &json!("61"), 410));
 }
 
+/// Bug 1542.
+#[tokio::test]
+async fn a_lone_proof_in_an_import_still_proves_its_parent() {
+    let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+    keep_only(&validators, &proofs[2..]);
+    let (source, folder) = (archive.path().join("import"), Some(archive.path().into()));
+    write_archive(&source, &proofs, ["a", "b", "c"]);
+    fs::remove_file(block_file(&source, &proofs[1])).unwrap();
+    for (whole, kind) in [("final/0/1.json", "implied"), ("final/0/2.json", "alone.json")] {
+        fs::rename(source.join(whole), source.join(whole).with_extension(kind)).unwrap();
+    }
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    until(async || fs::metadata(archive.path().join("final/0/1.implied")).ok()).await;
+    settles_with(&gateway, 1).await;
+    let (blocks, end) = follow(&gateway, json!(0)).await;
+    assert_eq!((blocks.len(), &blocks[0]["bundle"], end), (1, &json!("61"), 410));
+}
+
+/// Bug 1545. Like a bad sector, a link to a folder opens, cannot be read, and can be replaced.
+#[tokio::test]
+async fn an_unreadable_file_is_fetched_again_or_else_counts_as_lost_and_is_kept() {
+    for validators_have_it in [true, false] {
+        let ((validators, _, _, proofs), archive) = (three_blocks().await, tempdir().unwrap());
+        (if validators_have_it { keep_first_bundle } else { keep_only })(&validators, &proofs);
+        write_archive(archive.path(), &proofs, ["a", "b", "c"]);
+        let (first, folder) = (block_file(archive.path(), &proofs[0]), Some(archive.path().into()));
+        fs::remove_file(&first).unwrap();
+        std::os::unix::fs::symlink(".", &first).unwrap();
+        let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+        if validators_have_it {
+            until(async || fs::read(&first).ok()).await;
+            expect_all_bundles(&gateway).await;
+        } else {
+            settles_with(&gateway, 1).await;
+            assert!(first.is_symlink());
+        }
+    }
+}
+
 /// Bug 1170. An import of a damaged bundle leaves such a proof.
 #[tokio::test]
 async fn a_start_asks_again_for_the_bundle_of_a_lone_proof() {

@@ -1,6 +1,6 @@
 //! The two requests that a chain with mail needs beside the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqwest::Method;
 use serde::Deserialize;
@@ -21,6 +21,8 @@ pub struct Inbox {
     pub arrivals: Vec<Arrival>,
     /// The senders of which nothing can be taken now, although some of their messages wait or may wait.
     pub held_up: BTreeMap<String, Peer>,
+    /// The chains whose letters the gateway fetches, unless it fetches all or does not say.
+    pub senders: Option<BTreeSet<String>>,
 }
 
 impl Inbox {
@@ -44,7 +46,7 @@ pub struct Peer {
     pub received: u64,
     /// Those that are known to be sent beyond them.
     pub waiting: u64,
-    /// Whether more may wait, since the sender's last blocks have expired unread.
+    /// Whether more may wait, since the sender's last blocks are unread.
     #[serde(default)]
     pub uncertain: bool,
 }
@@ -54,6 +56,7 @@ struct Waiting {
     time_ms: u64,
     messages: Vec<Message>,
     peers: BTreeMap<String, Peer>,
+    senders: Option<BTreeSet<String>>,
 }
 
 #[derive(Deserialize)]
@@ -70,7 +73,8 @@ impl Gateway {
     /// If the gateway fails.
     pub async fn inbox(&self, parent: &Tip, wait_ms: u64) -> Result<Inbox, Error> {
         let path = format!("chains/{}/inbox?parent={}&wait_ms={wait_ms}", self.chain, parent.id);
-        let Waiting { time_ms, messages, mut peers } = self.get(&path).await?.json().await?;
+        let Waiting { time_ms, messages, mut peers, senders: fetched } =
+            self.get(&path).await?.json().await?;
         peers.retain(|name, peer| {
             (peer.waiting > 0 || peer.uncertain) && messages.iter().all(|it| it.from != *name)
         });
@@ -80,7 +84,7 @@ impl Gateway {
         }
         let taken = senders.into_iter().flat_map(|all| all.iter().take(MOST_FROM_ONE));
         let arrivals = taken.map(|it| (it.from.clone(), borsh::from_slice(&it.payload).ok()));
-        Ok(Inbox { time_ms, arrivals: arrivals.collect(), held_up: peers })
+        Ok(Inbox { time_ms, arrivals: arrivals.collect(), held_up: peers, senders: fetched })
     }
 
     /// The bundle for a body. If an earlier try has handed that body in, it is the same bundle.

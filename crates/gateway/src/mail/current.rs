@@ -1,0 +1,75 @@
+//! Making sure that the inbox misses nothing which was final when it was asked.
+
+use super::Senders;
+use crate::{Gateway, questions::Care};
+use futures::future::join_all;
+use lattice_http::Code;
+use lattice_protocol::ChainName;
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// How long the inbox waits for a sender's letters to be fetched.
+const PATIENCE: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+impl Gateway {
+    /// Waits until the senders' blocks that are final now have been read. Gives those that have not.
+    pub(super) async fn unread_senders(&self) -> BTreeSet<ChainName> {
+        let unread = |(from, tip): (ChainName, Option<u64>)| async move {
+            match tip {
+                Some(tip) if timeout(PATIENCE, self.is_read(&from, tip)).await == Ok(true) => None,
+                _ => Some(from),
+            }
+        };
+        let tips = self.senders_tips().await;
+        join_all(tips.into_iter().map(unread)).await.into_iter().flatten().collect()
+    }
+
+    /// `None` for a sender whose newest block nobody proves.
+    async fn senders_tips(&self) -> Vec<(ChainName, Option<u64>)> {
+        let names = match &self.office.given().1 {
+            Senders::Only(names) => names.clone(),
+            Senders::All => {
+                if let Ok(all) = self.questions.client.certain_chains().await {
+                    return all
+                        .into_iter()
+                        .map(|(name, it)| (name, it.map(|it| it.finalized.number)))
+                        .collect();
+                }
+                // Nobody lists the chains while one has yet to arrive from the last epoch.
+                self.office.tallies.lock().keys().cloned().collect()
+            }
+        };
+        join_all(names.into_iter().map(|name| self.senders_tip(name))).await
+    }
+
+    async fn senders_tip(&self, name: ChainName) -> (ChainName, Option<u64>) {
+        match self.questions.chain(&name, Care::Current).await {
+            Err(error) if error.code() == Some(Code::UnknownChain) => (name, Some(0)),
+            chain => (name, chain.ok().map(|it| it.finalized.number)),
+        }
+    }
+
+    /// False if it is not worth the wait: some of its letters wait already, and it has no room for more.
+    async fn is_read(&self, from: &ChainName, tip: u64) -> bool {
+        let is_counted = || self.office.tallies.lock().get(from).is_some_and(|it| it.reaches(tip));
+        if tip == 0 || is_counted() {
+            return true;
+        }
+        let counted = async {
+            while !is_counted() && !self.office.stuffed.lock().contains(from) {
+                sleep(LOOK_EVERY).await;
+            }
+            is_counted()
+        };
+        // Nobody reads a chain without a mailbox.
+        let is_mute = async {
+            let tip = self.questions.final_block(from, tip).await;
+            tip.is_ok_and(|it| it.header.mail.is_none())
+        };
+        tokio::select! {
+            is_read = counted => is_read,
+            true = is_mute => true,
+        }
+    }
+}
