@@ -1,6 +1,6 @@
 # Bug 130: a few seconds of failed reads made validators delete intact chunks
 
-**Fixed.**
+**Fixed in part.** The last section has what is left.
 
 **How it showed.** A tester made all reads fail for three seconds at three of four validators, while a client asked for five bundles. No byte on any disk was harmed.
 The five bundles were never served again, also after a restart.
@@ -27,7 +27,6 @@ If records come back that an opening could not read, they and the older ones may
 
 **What is left.** An outage that outlasts the hold loses the records, as a dead disk would. Both counts begin anew at a start, so a validator that never
 runs for three prunings (90 minutes) keeps a segment whose first header is unreadable, and the later ones.
-While a stretch is unread, pruning may copy forward an older value of a key that was put again in it, and the older value then stays.
 
 ## The hold was too short
 
@@ -37,3 +36,12 @@ The same mistake was in the documents on the scrub, which in truth reads the who
 
 That tester also counted 5,653 segments after one outage, since each failed read made the store give up its open segment. With the longer hold they would have used up the open files.
 Now that happens at most eight times between two prunings, unless the file was removed or replaced (`a_long_outage_does_not_begin_a_segment_for_each_failed_read`). [Bug 147](bug-147-writes-into-a-damaged-segment.md) narrowed that limit to a disk that reads nothing.
+
+## An older value was copied past a newer one
+
+While an opening's unread stretch held a key's newer value, pruning or a rescue could copy the older one to the end of the log, where it won for good. That was known from reading.
+
+Pruning now copies nothing from before such a stretch while that is held. A rescue still does, since waiting would risk the only copy. The index remembers where each such copy came from, and a newer value that comes back replaces it and is copied forward itself.
+`pruning_copies_no_older_value_past_an_unread_newer_one` and `a_rescue_copies_no_older_value_past_an_unread_newer_one` failed before. The cost is that earlier segments' waste is held too, within the same bounds.
+
+**What is left** takes an unread stretch, damage to an earlier segment, and a restart before the stretch is read. A copy on disk does not name its origin, so curing that needs a new format of the segments. Its test is expected to fail.

@@ -54,6 +54,8 @@ pub struct Index {
     forgotten: BTreeMap<Key, u32>,
     pub unread: BTreeMap<Key, UnreadRecord>,
     pub unread_tails: BTreeMap<u32, UnreadTail>,
+    /// The keys that were copied forward while a tail was unread, with the segment that they came from.
+    copied_from: BTreeMap<Key, u32>,
     /// The segments of which an opening might not find every live record.
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The segments whose names now lead to other files than the open ones.
@@ -179,6 +181,7 @@ impl Index {
         if !header.kind.has_value() {
             return self.extend(&header.key, header.deadline_ms);
         }
+        self.note_origin(header);
         let slot = self.segments.push_entry(rank, offset, header);
         self.link(slot);
         true

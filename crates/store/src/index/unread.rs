@@ -5,7 +5,11 @@
 //! segment is not retired meanwhile. That holds up the later segments too, so it has limits.
 
 use super::{Found, Index, Slot, Suspicion};
-use crate::{Key, files::Source, record::Header};
+use crate::{
+    Key,
+    files::Source,
+    record::{Header, Kind},
+};
 use std::{
     ops::Bound::{self, Unbounded},
     sync::Arc,
@@ -44,6 +48,17 @@ impl Index {
         self.unread.insert(*key, UnreadRecord { slot, bytes, deadline_ms, since: self.prunings });
     }
 
+    /// Call it before the record is linked. An unread tail may have a newer value than a copy has.
+    pub(super) fn note_origin(&mut self, Header { kind, key, .. }: &Header) {
+        if self.unread_tails.is_empty() {
+            self.copied_from.clear();
+        } else if let Some(slot) = self.slot(key).filter(|_| *kind == Kind::Copy) {
+            self.copied_from.entry(*key).or_insert(self.segments.of(slot).number);
+        } else {
+            self.copied_from.remove(key);
+        }
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty() || !self.unread_tails.is_empty()
     }
@@ -66,7 +81,10 @@ impl Index {
         let patience = if self.bytes() > allowed { LEAST_PRUNINGS } else { MOST_PRUNINGS };
         let records =
             self.unread.values().map(|record| (self.segments.of(record.slot).number, record.since));
-        let tails = self.unread_tails.keys().map(|segment| (*segment, 0));
+        // A tail may replace any earlier record, and a copy of that would come after it.
+        let first_live = self.segments.iter().find(|segment| segment.live_bytes > 0);
+        let first_live = first_live.map_or(u32::MAX, |segment| segment.number);
+        let tails = self.unread_tails.keys().map(|segment| (first_live.min(*segment), 0));
         let held = records.chain(tails).filter(|(_, since)| self.prunings - since < patience);
         held.map(|(segment, _)| segment).min()
     }
@@ -105,16 +123,26 @@ impl Index {
 
     /// Takes in the next record of an unread tail. Its extensions went unheeded at the opening, so
     /// it is kept as long as any lost extension could ask.
-    pub fn revive_from_tail(&mut self, number: u32, offset: u32, header: &Header, is_sound: bool) {
+    ///
+    /// True if it replaces a later copy of an older value, which an opening would prefer.
+    pub fn revive_from_tail(
+        &mut self,
+        number: u32,
+        offset: u32,
+        header: &Header,
+        is_sound: bool,
+    ) -> bool {
         let (key, rank) = (header.key, self.segments.rank_of_number(number));
         self.segments[rank].bytes += u64::from(header.record_bytes());
         let newest = self
             .slot(&key)
             .map(|slot| self.segments.of(slot).number)
             .or(self.forgotten.get(&key).copied());
-        if !header.kind.has_value() || newest > Some(number) {
-            return;
+        let origin = self.copied_from.get(&key).copied();
+        if !header.kind.has_value() || origin.or(newest) > Some(number) {
+            return false;
         }
+        self.copied_from.entry(key).and_modify(|origin| *origin = number);
         let promised_ms = self.deadline_ms(&key).or(self.unread_until(&key)).unwrap_or(0);
         let deadline_ms = header.deadline_ms.max(promised_ms).max(self.extensions.lost_until_ms);
         let slot = self.segments.push_entry(rank, offset, &Header { deadline_ms, ..*header });
@@ -123,5 +151,6 @@ impl Index {
         if !is_sound {
             self.lose(&key);
         }
+        origin.is_some()
     }
 }

@@ -83,14 +83,21 @@ impl<E: Storage + Clock> Writer<E> {
         };
         // The deadlines that the records come back with must outlast a restart.
         self.settle().await?;
-        let mut index = self.shared.index.lock();
-        for RecoveredRecord { offset, header, is_sound } in contents.records {
-            if offset >= known_end {
-                index.revive_from_tail(number, offset, &header, is_sound);
+        let mut outranked = Vec::new();
+        {
+            let mut index = self.shared.index.lock();
+            for RecoveredRecord { offset, header, is_sound } in contents.records {
+                if offset >= known_end && index.revive_from_tail(number, offset, &header, is_sound)
+                {
+                    outranked.push(offset);
+                }
+            }
+            if !contents.has_unread_tail {
+                index.unread_tails.remove(&number);
             }
         }
-        if !contents.has_unread_tail {
-            index.unread_tails.remove(&number);
+        if let Some((first, last)) = outranked.first().zip(outranked.last()) {
+            self.rescue(number, *first..last + 1).await?;
         }
         Ok(())
     }

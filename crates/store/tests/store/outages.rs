@@ -353,3 +353,59 @@ fn a_bad_sector_that_only_the_probe_reads_does_not_pass_for_an_outage() {
         assert!(!store.may_be_out());
     });
 }
+
+/// The newer value of key 0 is in a segment that the opening cannot read. The older one is the last
+/// that lives in the first segment.
+async fn with_an_unread_newer_value(context: &Context, disk: &SimDisk) -> SegmentStore {
+    let store = filled(context, disk, 100).await;
+    store.keep_until(key(0), 500).await.unwrap();
+    store.put(key(0), value(99, 99), 500).await.unwrap();
+    disk.crash();
+    disk.fail_reads_of_files_with("test", &value(99, 99));
+    open(context, disk, SEGMENT_BYTES).await.unwrap()
+}
+
+async fn expect_the_newer_value(context: &Context, disk: &SimDisk, store: SegmentStore) {
+    end_outage(context, disk).await;
+    assert!(store.get(key(0)).await == Ok(Some(value(99, 99))), "the older value stays");
+    disk.crash();
+    let store = open(context, disk, SEGMENT_BYTES).await.unwrap();
+    assert!(store.get(key(0)).await == Ok(Some(value(99, 99))), "the older value is back");
+}
+
+#[test]
+fn pruning_copies_no_older_value_past_an_unread_newer_one() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = with_an_unread_newer_value(&context, &disk).await;
+        fill(&store, 1..8, 500).await;
+        store.prune(200).await.unwrap();
+        expect_the_newer_value(&context, &disk, store).await;
+    });
+}
+
+#[test]
+fn a_rescue_copies_no_older_value_past_an_unread_newer_one() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = with_an_unread_newer_value(&context, &disk).await;
+        store.note_replaced(0);
+        context.sleep(Duration::from_secs(10)).await;
+        expect_the_newer_value(&context, &disk, store).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the older value stays")] // Open bug 130.
+fn a_rescued_older_value_gives_way_although_the_newer_is_read_only_after_a_restart() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = with_an_unread_newer_value(&context, &disk).await;
+        store.note_replaced(0);
+        context.sleep(Duration::from_secs(10)).await;
+        disk.crash();
+        disk.fail_reads(0);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        expect_the_newer_value(&context, &disk, store).await;
+    });
+}
