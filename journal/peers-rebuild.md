@@ -32,4 +32,4 @@ At 0.95 a day among 600 takes 25 minutes. The last row must not be scaled like t
 
 **Not measured:** 600 validators, a whole day, and real processes. Among 600 the asker verifies a certificate for each of 570 chunks a second, and each holder reads 190 old chunks a second.
 
-**The price.** One liar can keep every honest validator's 50 Mbit/s busy for good. Helping pauses during an overload.
+**The price.** One liar can keep every honest validator's 50 Mbit/s busy, [now only within a ration](bug-1662-help-without-end.md). Helping pauses during an overload.

@@ -1,7 +1,8 @@
 //! The helper's side: offer the blocks of this validator's share, and rebuild those that are wished for.
 //!
 //! The helper chooses the order, and one rebuild serves all askers. So liars who wish for everything
-//! cost no more than one empty disk does, and push nobody back in a queue.
+//! cost no more than one empty disk does, and push nobody back in a queue. Each asker has a ration of
+//! rounds, so none can do that all day. Beyond it, a validator rebuilds for itself.
 
 use super::{
     ASK_EVERY_MS, OFFERED,
@@ -20,6 +21,12 @@ use std::collections::{BTreeMap, VecDeque};
 const MOST_BLOCKS_PER_S: u64 = 2000;
 const BURST_MS: u64 = 200;
 const MOST_REBUILDING: usize = 4;
+/// A sweep, and the round in whose middle the asker came. A sweep comes back in each retention time.
+const RATION_ROUNDS: u64 = ROUNDS as u64 + 1;
+
+fn round_price_ms(ctx: &Context) -> u64 {
+    ctx.validator_set.params().retention_ms / u64::from(ROUNDS)
+}
 
 struct Offer {
     block: BlockId,
@@ -32,6 +39,9 @@ struct Offer {
 pub struct Sweeper {
     /// Until when each is helped.
     askers: BTreeMap<ValidatorIndex, u64>,
+    rations: BTreeMap<ValidatorIndex, Bucket>,
+    /// Who has wished for something in this round.
+    charged: Signers,
     /// `None` between two sweeps.
     share: Option<Share>,
     is_reading: bool,
@@ -47,16 +57,22 @@ pub struct Sweeper {
 
 impl Sweeper {
     pub fn on_ask(&mut self, ctx: &Context, from: ValidatorIndex) {
-        if !ctx.state.is_disabled(from) {
+        if !ctx.state.is_disabled(from) && self.is_within_ration(ctx, from) {
             self.askers.insert(from, ctx.now + 3 * ASK_EVERY_MS);
         }
+    }
+
+    fn is_within_ration(&self, ctx: &Context, asker: ValidatorIndex) -> bool {
+        let (ration, price) = (self.rations.get(&asker), round_price_ms(ctx));
+        self.charged.contains(asker)
+            || ration.is_none_or(|it| it.wait(ctx.now, price, RATION_ROUNDS * price) == 0)
     }
 
     /// Gives the blocks to rebuild.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Header> {
         self.askers.retain(|_, until| ctx.now < *until);
         if self.askers.is_empty() {
-            (self.share, self.offers) = (None, VecDeque::new());
+            (self.share, self.offers, self.charged) = Default::default();
         }
         if self.askers.is_empty() || !ctx.synced() || ctx.is_overloaded() {
             return Vec::new();
@@ -99,6 +115,11 @@ impl Sweeper {
             let round = share.round + 1;
             self.share = (round < ROUNDS).then(|| Share::new(ctx, round));
             self.offer_at = ctx.now + ctx.policy.resend_ms;
+            for asker in std::mem::take(&mut self.charged).iter() {
+                if !self.is_within_ration(ctx, asker) {
+                    self.askers.remove(&asker);
+                }
+            }
         }
     }
 
@@ -128,6 +149,10 @@ impl Sweeper {
         let blocks = &blocks[..blocks.len().min(OFFERED)];
         for offer in self.offers.iter_mut().filter(|offer| blocks.contains(&offer.block)) {
             offer.wishers.insert(from);
+            if !self.charged.contains(from) {
+                self.charged.insert(from);
+                self.rations.entry(from).or_default().charge(ctx.now, round_price_ms(ctx));
+            }
         }
         let was_awaited = self.awaited.contains(from) && !self.offers.is_empty();
         self.awaited.remove(from);

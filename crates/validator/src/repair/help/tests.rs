@@ -70,3 +70,31 @@ fn a_third_that_wishes_for_everything_costs_no_more_rebuilds_and_delays_nobody()
 fn an_overloaded_validator_helps_nobody() {
     assert_eq!(rebuilt_in_a_minute(1, true), 0);
 }
+
+/// Bug 1662. Validator 1 wishes for everything all day long, and 2 for one minute at noon.
+#[test]
+fn a_liar_gets_the_help_of_a_few_new_disks_in_a_day_and_uses_up_nobody_elses() {
+    let (mut h, mut sweeper, mut rebuilt) = (Harness::new(7), Sweeper::default(), [0; 3]);
+    let share = vec![h.net.header(&chain(0), 0)];
+    for second in 0..86_400 {
+        h.pass(1000);
+        let askers = 1..=1 + ValidatorIndex::from((43_200..43_260).contains(&second));
+        askers.for_each(|asker| sweeper.on_ask(&h.ctx, asker));
+        for header in sweeper.on_tick(&mut h.ctx) {
+            sweeper.on_rebuilt(&mut h.ctx, header.id(), Ok(Default::default()));
+        }
+        for job in h.jobs() {
+            if let Job::Repair(RepairJob::CutChunks(_, _, wishers)) = job {
+                wishers.iter().for_each(|wisher| rebuilt[usize::from(wisher)] += 1);
+                sweeper.on_cut(&mut h.ctx, Vec::new());
+            } else {
+                sweeper.on_read(&mut h.ctx, share.clone(), &[]);
+            }
+        }
+        for (to, message) in h.sent() {
+            let Message::Offer(blocks) = message else { continue };
+            to.into_iter().for_each(|asker| sweeper.on_wishes(&h.ctx, asker, &blocks));
+        }
+    }
+    assert_eq!(rebuilt, [0, 8, 5], "how often the share was rebuilt for each");
+}
