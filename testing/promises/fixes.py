@@ -303,7 +303,7 @@ def blackouts(net):
 
     def ready(server):
         deadline = net.now() + 60
-        while net.ask(server, "/readyz", timeout=3)["status"] != 200:
+        while not (net.ask(server, "/v1/status", timeout=3)["got"] or {}).get("synced"):
             assert net.now() < deadline, f"{server.name} does not vote again"
             sleep(0.1)
 

@@ -154,6 +154,10 @@ pub struct Progress {
     /// Chunks that it lacks of blocks that were never included, and may never have been saved.
     pub unsure: u64,
     pub restored: u64,
+    /// This start has got back what earlier runs held. It then stays so.
+    pub is_restored: bool,
+    /// Its disk was new, damaged or known to be old.
+    pub had_lost_data: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -69,12 +69,15 @@ enum Standing {
 struct Entry {
     standing: Standing,
     due: Instant,
+    /// It has been missing since this run began.
+    is_owed: bool,
 }
 
 impl Entry {
     /// Validators wait for different times, so that most copy from a peer and few rebuild the bundle.
     fn new(standing: Standing, wait: Duration) -> Self {
-        Self { standing, due: Instant::now() + wait.mul_f64(rand::random_range(1.0..2.0)) }
+        let due = Instant::now() + wait.mul_f64(rand::random_range(1.0..2.0));
+        Self { standing, due, is_owed: standing == Standing::Missing }
     }
 }
 
@@ -115,6 +118,12 @@ impl IdleMailboxes {
         self.folder.is_some() && is_a_tips && !is_given_up
     }
 
+    /// Whether it has all that it lacked at its start. It then stays so.
+    pub fn are_restored(&self) -> bool {
+        let entries = self.entries.lock();
+        entries.as_ref().map_or(self.folder.is_none(), |all| all.values().all(|it| !it.is_owed))
+    }
+
     /// A damaged file counts as none.
     async fn read(&self, root: Digest) -> io::Result<Option<Vec<u8>>> {
         let Some(folder) = &self.folder else { return Ok(None) };
@@ -147,7 +156,10 @@ impl IdleMailboxes {
     }
 
     fn note(&self, root: Digest, standing: Standing, wait: Duration) {
-        self.entries.lock().get_or_insert_default().insert(root, Entry::new(standing, wait));
+        let (mut entries, mut entry) = (self.entries.lock(), Entry::new(standing, wait));
+        let entries = entries.get_or_insert_default();
+        entry.is_owed &= entries.get(&root).is_some_and(|old| old.is_owed);
+        entries.insert(root, entry);
     }
 }
 

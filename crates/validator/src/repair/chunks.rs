@@ -9,6 +9,8 @@ mod progress;
 #[cfg(test)]
 mod tests;
 
+pub use progress::Owed;
+
 use crate::{
     bucket::Bucket,
     context::Context,
@@ -26,7 +28,7 @@ use lists::Lists;
 use progress::Start;
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
 
-/// Pending blocks beyond this are left to their rulings' records. Pages are opened up to half of it.
+/// Pending blocks beyond this wait for room, or for their rulings' records. Pages are opened up to half of it.
 const MOST_GAPS: usize = 4096;
 /// Damaged chunks that are among the gaps at once. The store remembers the rest.
 const MOST_DAMAGED: usize = 1024;
@@ -103,6 +105,10 @@ pub struct Repair {
     given_up: Recent<BlockId, (u64, bool)>,
     /// The floor by which the gaps were last sifted.
     floor: Option<u64>,
+    /// A pending block has found no room among the gaps, and may still be pending.
+    has_overflowed: bool,
+    /// Each earlier such block was among the gaps or had a record by this tick.
+    overflow_tick: u64,
     budget: Bucket,
     at_once: usize,
     /// Nothing is rebuilt while the disk would refuse its chunk.
@@ -128,6 +134,8 @@ impl Default for Repair {
             opening: None,
             given_up: Recent::new(GIVEN_UP_KEPT),
             floor: None,
+            has_overflowed: false,
+            overflow_tick: 0,
             budget: Bucket::default(),
             at_once: *RESTORING.start(),
             is_disk_full: false,
@@ -170,6 +178,7 @@ impl Repair {
             return;
         }
         if self.gaps.len() >= MOST_GAPS {
+            self.has_overflowed = true;
             return ctx.meters.dropped("repair_full");
         }
         let record = Record { block: block.id, tick: ctx.state.tick(), is_ruled: true };
@@ -340,6 +349,10 @@ impl Repair {
                 self.on_included(ctx, block);
             }
             self.gaps.retain(|_, gap| gap.tick >= floor);
+        }
+        if self.gaps.len() < MOST_GAPS && std::mem::take(&mut self.has_overflowed) {
+            self.overflow_tick = ctx.state.tick();
+            ctx.state.unjudged().for_each(|block| self.on_included(ctx, block));
         }
     }
 

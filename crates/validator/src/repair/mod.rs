@@ -11,6 +11,7 @@ pub mod jobs;
 mod ledger;
 mod proof_batches;
 pub mod proofs;
+mod readiness;
 mod routes;
 pub mod serving;
 
@@ -23,6 +24,7 @@ use crate::{
         help::{Asking, sweeper::Sweeper},
         jobs::RepairJob,
         proofs::Proofs,
+        readiness::Readiness,
     },
     wire::Query,
 };
@@ -34,6 +36,7 @@ use std::collections::BTreeMap;
 pub struct Recovery {
     pub repair: Repair,
     proofs: Proofs,
+    readiness: Readiness,
     asking: Asking,
     sweeper: Sweeper,
     /// The blocks that are being rebuilt for repair.
@@ -53,13 +56,22 @@ impl Recovery {
             let (nonce, waiter) = (reads.next_nonce(), lookups::Waiter::ProofRepair(query.clone()));
             reads.lookups.start(ctx, nonce, query, waiter);
         }
+        if !self.readiness.is_restored
+            && ctx.synced()
+            && let Some(mut owed) = self.repair.owed(ctx)
+        {
+            owed.sure += self.proofs.missing(ctx);
+            self.readiness.follow(ctx, owed, self.repair.knows_all_owed());
+        }
     }
 
     pub fn progress(&self, ctx: &Context) -> Progress {
         let chunks = self.repair.progress(ctx);
         let missing = chunks.missing + self.proofs.missing(ctx);
         // What was written off or restored in an outage is not back until the disk reads.
-        Progress { missing: missing.max(ctx.disk.chunks.may_be_out().into()), ..chunks }
+        let missing = missing.max(ctx.disk.chunks.may_be_out().into());
+        let Readiness { is_restored, had_lost_data, .. } = self.readiness;
+        Progress { missing, is_restored, had_lost_data, ..chunks }
     }
 
     /// `record` is what the disk has on a block that repair wants.

@@ -11,7 +11,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
+pub async fn status(world: &mut World, server: &Server, path: &str) -> u16 {
     let request = format!("GET {path} HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n");
     server.ask(world, request.into(), 12).await.unwrap()[9..].parse().unwrap()
 }

@@ -13,8 +13,11 @@ pub(super) enum Start {
     #[default]
     Unasked,
     Asked(HeightAnswer),
-    /// They name this tick at the latest.
-    Voted(u64),
+    /// They name this tick at the latest. There were `end` records when that was known.
+    Voted {
+        tick: u64,
+        end: u64,
+    },
     /// They lapsed in this tick. Their blocks are pending, or have a record before the number `end`.
     Over {
         tick: u64,
@@ -41,8 +44,19 @@ struct Count {
     scarce: u64,
 }
 
+/// What an earlier run may have signed for, and is not here. Later blocks are left out, since lying
+/// backers can keep some of those missing at all times.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Owed {
+    /// Some records have yet to be read.
+    pub is_unread: bool,
+    pub sure: u64,
+    /// Of blocks that may never have been saved.
+    pub held: u64,
+}
+
 impl Repair {
-    /// Of the held records, it counts only those up to the tick `last`.
+    /// It counts only the chunks up to the tick `last`.
     fn count(&self, ctx: &Context, last: u64) -> Count {
         let mut count = Count::default();
         let mut add = |sure, held, rounds| {
@@ -54,13 +68,15 @@ impl Repair {
         for lack in self.ledger.lacking.values().rev() {
             let back = helped.min(lack.ruled.saturating_sub(1));
             helped -= back;
-            add(lack.ruled - back, if lack.oldest <= last { lack.held } else { 0 }, lack.rounds);
+            if lack.oldest <= last {
+                add(lack.ruled - back, lack.held, lack.rounds);
+            }
         }
-        for (block, gap) in &self.gaps {
+        for (block, gap) in self.gaps.iter().filter(|(_, gap)| gap.first_tick <= last) {
             // A chunk that has come keeps its gap until that is due.
             if gap.restoring || !ctx.disk.chunks.lasts(block, gap.tick) {
                 let is_sure = gap.is_sure || gap.page.is_none() && !gap.is_listed;
-                add(is_sure.into(), (!is_sure && gap.first_tick <= last).into(), gap.rounds);
+                add(is_sure.into(), (!is_sure).into(), gap.rounds);
             }
         }
         count
@@ -79,11 +95,27 @@ impl Repair {
             _ => (all.untried, all.scarce),
         };
         let is_unread = !matches!(self.start, Start::Over { end, .. } if self.ledger.has_read(end))
+            || self.has_overflowed
             || self.lists.is_some() && in_doubt == 0;
         let missing = (all.sure + untried + u64::from(is_unread)).max(lost) + in_doubt;
         let (unsure, restored) =
             (all.untried + all.scarce - untried, ctx.meters.chunks_restored.get());
-        Progress { missing, in_doubt, unsure, restored }
+        Progress { missing, in_doubt, unsure, restored, ..Progress::default() }
+    }
+
+    /// `None` until it knows how far the relay chain was at its start.
+    pub fn owed(&self, ctx: &Context) -> Option<Owed> {
+        let (Start::Voted { tick, end } | Start::Over { tick, end }) = self.start else {
+            return None;
+        };
+        let Count { sure, untried, scarce } = self.count(ctx, tick.max(self.overflow_tick));
+        let is_unread = self.has_overflowed || !self.ledger.has_read(end);
+        Some(Owed { is_unread, sure, held: untried + scarce })
+    }
+
+    /// Whether [`Self::owed`] covers the blocks that had no record at the start too.
+    pub fn knows_all_owed(&self) -> bool {
+        self.start.has_lapsed() && self.lists.is_none()
     }
 
     /// About how many chunks helpers could restore now.
@@ -106,9 +138,15 @@ impl Repair {
             Start::Unasked => self.start = Start::Asked((ctx.ask_height)()),
             // A holder signs for at most the tick after that of its state.
             Start::Asked(answer) if ctx.has_reached(answer) => {
-                self.start = Start::Voted(ctx.state.tick() + 1);
+                self.start = match ctx.state.chains().next() {
+                    Some(_) => {
+                        Start::Voted { tick: ctx.state.tick() + 1, end: ctx.state.records().end() }
+                    }
+                    // And only for a chain of that state, and chains are never removed.
+                    None => Start::over(ctx),
+                };
             }
-            Start::Voted(tick) if ctx.state.has_lapsed(*tick) => {
+            Start::Voted { tick, .. } if ctx.state.has_lapsed(*tick) => {
                 self.lists = Some(Lists::new(*tick));
                 self.start = Start::over(ctx);
             }

@@ -483,3 +483,28 @@ fn a_holder_gives_all_of_its_list_or_none() {
         assert_eq!(list, listed);
     }
 }
+
+/// Bug 1660. A block on trial has no record, and the floor moves only every eight minutes.
+#[test]
+fn a_pending_block_that_found_no_room_is_restored_before_repair_is_done() {
+    let mut rig = Rig::wiped(records(1..=MOST_GAPS as u64, true));
+    let pending = rig.h.block(&chain(0), 100);
+    rig.h.include(&pending);
+    rig.repair.on_included(&rig.h.ctx, rig.h.ctx.state.pending_block(&pending.id).unwrap());
+    while rig.progress().missing > 0 {
+        rig.pass(100).into_iter().for_each(|block| rig.end(block, Outcome::Restored(1)));
+        if let Some(gap) = rig.repair.gaps.get(&pending.id) {
+            rig.h.hold_until(pending.id, gap.tick);
+        }
+    }
+    assert!(rig.h.ctx.disk.chunks.contains(&pending.id), "it says 0 without the chunk");
+}
+
+/// Bug 1661.
+#[test]
+fn a_start_in_a_network_without_chains_has_nothing_to_restore() {
+    let h = Harness::of(lattice_relay::testing::Net::new(4, 0), 0);
+    let mut rig = Rig { h, ..Rig::new(true, Vec::new()) };
+    (0..3).for_each(|_| drop(rig.pass(0)));
+    assert_eq!(rig.progress().missing, 0);
+}

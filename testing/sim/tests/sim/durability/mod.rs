@@ -19,6 +19,7 @@ mod old_votes;
 mod outages;
 mod proofs;
 mod pruning;
+mod ready;
 mod running_time;
 mod saving;
 mod stalls;

@@ -1,0 +1,78 @@
+"""Cases on what orchestrators and hosts do to validators. cases.py runs them."""
+
+from time import sleep
+
+import kept_mail_cases
+from acts import bring_back
+from net import Net, Server
+from postman import until
+
+
+def begin(net: Net) -> None:
+    net.n = 4
+    net.found()
+    net.register("a")
+    net.gateway("a")
+
+
+def finalize(net: Net, number: int) -> str:
+    answer = net.ask(net.gateways[0], "/v1/chains/a/blocks?wait=final", b"\0\0block %d" % number, timeout=100)
+    assert (answer["status"], answer["got"]["stage"]) == (200, "final"), answer
+    return str(answer["got"]["id"])
+
+
+def wait_until_ready(server: Server) -> None:
+    began = server.net.now()
+    until(f"{server.name} is ready", lambda: server.net.ask(server, "/readyz")["status"] == 200)
+    print(f"{server.name} is ready after {server.net.now() - began:.0f} s")
+
+
+def replaced_by_readyz(net: Net) -> bool:
+    """Each disk is replaced as soon as the last validator is ready, and no bundle is lost (P60; bug 207)."""
+    begin(net)
+    for validator in net.v[2:]:
+        validator.copy_disk()
+    blocks = [finalize(net, number) for number in range(10)]
+    for fault, validator in zip([Server.kill, Server.wipe, Server.wipe, Server.roll_back, Server.roll_back], net.v[:1] + net.v, strict=True):
+        fault(validator)
+        validator.start()
+        wait_until_ready(validator)
+    served = sum(net.ask(net.v[0], f"/v1/blocks/{block}/bundle")["status"] == 200 for block in blocks)
+    print(f"{served} of {len(blocks)} bundles are served")
+    return served == len(blocks)
+
+
+def no_threads(net: Net) -> bool:
+    """For 40 s no validator's host can start a thread. None ends, and all go on afterwards (bug 1664)."""
+    begin(net)
+    finalize(net, 0)
+    for validator in net.v:
+        validator.disk("no_threads")
+    sleep(15)  # Idle threads end.
+    for number in range(1, 6):
+        print("a post:", net.ask(net.gateways[0], "/v1/chains/a/blocks", b"\0\0block %d" % number)["status"])
+        sleep(5)
+    for validator in net.v:
+        validator.disk("sound")
+    assert all(validator.process for validator in net.v), "a validator has ended"
+    bring_back(net.v)
+    block = finalize(net, 6)
+    return all(net.ask(validator, f"/v1/blocks/{block}/bundle")["status"] == 200 for validator in net.v)
+
+
+def down_at_retirement(net: Net) -> bool:
+    """A validator that is down while its epoch retires ends by itself after its next start (bug 1665)."""
+    kept_mail_cases.begin(net, 10)
+    kept_mail_cases.change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    sleeper, *others = net.v[:4]
+    sleeper.kill()
+    until("the others have retired", lambda: all(has_retired(it) for it in others), 200)
+    sleeper.start()
+    return until("it has retired too", lambda: has_retired(sleeper), 100)
+
+
+def has_retired(validator: Server) -> bool:
+    return any(validator.data.glob("retired.*")) and not (validator.data / "log-blocks").exists()
+
+
+CASES = (replaced_by_readyz, no_threads, down_at_retirement)
