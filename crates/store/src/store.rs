@@ -139,6 +139,9 @@ impl SegmentStore {
             if deadlines.1.is_none() {
                 index.miss_until(&key, ms);
             }
+            if deadlines == (None, None) {
+                index.keep_tails_until(ms);
+            }
             deadlines
         };
         match kept_ms.or(unread_ms) {

@@ -59,6 +59,14 @@ impl Index {
         }
     }
 
+    /// A key that is wanted until `ms` may be in any unread tail.
+    pub fn keep_tails_until(&mut self, ms: u64) {
+        for tail in self.unread_tails.values_mut() {
+            tail.deadline_ms = tail.deadline_ms.max(ms);
+            self.extensions.latest_ms = self.extensions.latest_ms.max(ms);
+        }
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty() || !self.unread_tails.is_empty()
     }

@@ -409,3 +409,20 @@ fn a_rescued_older_value_gives_way_although_the_newer_is_read_only_after_a_resta
         expect_the_newer_value(&context, &disk, store).await;
     });
 }
+
+/// Bug 1500.
+#[test]
+fn a_record_that_the_opening_could_not_read_can_be_kept_for_longer() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        filled(&context, &disk, 100).await;
+        disk.crash();
+        disk.fail_reads(u64::MAX);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        assert_eq!(store.keep_until(key(2), 500).await, Ok(false));
+        store.prune(200).await.unwrap();
+        end_outage(&context, &disk).await;
+        store.prune(200).await.unwrap();
+        expect_all(&store, 2..3).await;
+    });
+}

@@ -20,7 +20,7 @@ use lattice_consensus::Finalized;
 use lattice_protocol::{
     MAX_BUNDLE_BYTES, Opening, Place, Proof, RulingKind, Serial, SignedHeader, ValidatorSet, encode,
 };
-use lattice_relay::{Ruled, State};
+use lattice_relay::{Chain, Ruled, State};
 use lattice_store::SegmentStore;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -240,8 +240,11 @@ impl Archive {
     /// Frees what is behind the horizon of `state`, but for its chains' tips.
     pub async fn prune(&self, state: &State) -> Result<u64, Error> {
         let horizon = state.horizon().height;
-        let tips = Vec::from_iter(state.chains().map(|chain| Query::Block(chain.finalized.id)));
-        let mut due = Vec::from_iter(tips.iter().flat_map(|tip| self.coverage.keys_of(tip)));
+        // The keys are worked out, since the index leaves out what cannot be read just now.
+        let key = |Chain { name, finalized, .. }: &Chain| {
+            self.coverage.keys.ruling(finalized.id, &Series::Final(name.clone()), finalized.number)
+        };
+        let mut due = Vec::from_iter(state.chains().filter(|it| it.finalized.number > 0).map(key));
         due.retain(|&key| self.store.kept_until(key) < Some(horizon));
         try_join_all(due.into_iter().map(|key| self.store.keep_until(key, state.height()))).await?;
         Ok(self.store.prune(horizon).await?)

@@ -57,3 +57,25 @@ fn the_proof_of_an_idle_chains_tip_outlasts_other_proofs_and_every_disk() {
     })
     .unwrap();
 }
+
+/// Bug 1500.
+#[test]
+fn it_outlasts_an_outage_of_reads_in_which_the_horizon_passes_it() {
+    simulate(&Setup { period_heights: PERIOD, ..Setup::new(1500, 4) }, async |world| {
+        let tip = world.finalize_one(0).await;
+        proofs::grow_old(world, 47).await;
+        for validator in 0..4 {
+            world.machine(validator).disk.fail_reads_of_files_with("archive", &tip.id().0);
+        }
+        for validator in 0..4 {
+            let handle = world.handle(validator).unwrap();
+            let asked = handle.final_block(&tip.header.body.chain, 1);
+            assert!(proofs::amid_forgeries(world, |_| {}, asked).await.is_err());
+        }
+        proofs::grow_old(world, 5).await;
+        world.machines.iter().for_each(|machine| machine.disk.fail_reads(0));
+        world.run_for(70_000).await;
+        expect_proof(world, 3, &tip).await;
+    })
+    .unwrap();
+}
