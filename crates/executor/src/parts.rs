@@ -71,11 +71,14 @@ impl<R: Slices> Parts<R> {
         let step = |(run, ending): &mut (R, Option<Ending>)| *ending = run.step();
         thread::scope(|scope| {
             let own = left.next();
-            for part in left {
-                // A part that gets no thread only misses this slice.
-                _ = thread::Builder::new().spawn_scoped(scope, move || step(part));
-            }
+            // A part that gets no thread only misses this slice.
+            let spawn = |part| thread::Builder::new().spawn_scoped(scope, move || step(part));
+            let others = Vec::from_iter(left.flat_map(spawn));
             own.map(step);
+            // To detach a thread that is just ending can crash (bug 840).
+            for other in others {
+                other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            }
         });
         self.ending()
     }

@@ -5,7 +5,7 @@
 
 use crate::{Config, Parts, config::cores};
 use lattice_net::Threads;
-use lattice_protocol::{ValidatorIndex, ValidatorSet};
+use lattice_protocol::{Thresholds, ValidatorIndex, ValidatorSet};
 
 /// From this many validators for each core on, the cores are seldom idle when a message comes.
 const CROWD: usize = 1;
@@ -20,9 +20,33 @@ fn is_thronged(validator_set: &ValidatorSet, me: ValidatorIndex) -> bool {
     at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores()
 }
 
+/// Where no peer can help, repair may use the third of the stated link that the registrar never grants.
+fn repair_bytes_per_ms(thresholds: Thresholds, link_mbit: u32) -> usize {
+    let spare = if thresholds.data_chunks() > 2 { 0 } else { link_mbit as usize * 125 / 3 };
+    spare.max(lattice_policy::Config::default().repair_bytes_per_ms)
+}
+
+/// Bug 9. Ten blocks of 5 MiB a second are 52,429 bytes a millisecond.
+#[cfg(test)]
+#[test]
+fn a_small_network_repairs_with_a_third_of_its_link() {
+    let rate = |(size, link_mbit)| {
+        repair_bytes_per_ms(
+            lattice_relay::testing::Net::new(size, 0).validator_set.thresholds(),
+            link_mbit,
+        )
+    };
+    assert_eq!(
+        [(4, 20), (4, 1500), (6, 1500), (7, 1500)].map(rate),
+        [20_000, 62_500, 62_500, 20_000]
+    );
+}
+
 pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattice_policy::Config {
     if !is_thronged(validator_set, me) {
-        return Default::default();
+        let link_mbit = validator_set.params().machines.link_mbit;
+        let repair_bytes_per_ms = repair_bytes_per_ms(validator_set.thresholds(), link_mbit);
+        return lattice_policy::Config { repair_bytes_per_ms, ..Default::default() };
     }
     let is_on_one_host =
         at_my_host(&addresses(validator_set), me.into()) == validator_set.thresholds().size();

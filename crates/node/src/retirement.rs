@@ -3,8 +3,7 @@
 //! All that it owed has expired by then. It stays until a quorum of the next epoch has copied what never
 //! expires, and also leaves that in one small file.
 //!
-//! One that is down when the others end never learns of it. Its operator must stop it and delete
-//! its data.
+//! One that was down when the others ended has no quorum to tell it the time. It asks the next epoch.
 
 use crate::{api::Heirlooms, data::DataDir, words::may_switch_off};
 use lattice_client::{Client, blocking};
@@ -29,9 +28,40 @@ fn mark(data: &Path, genesis: Digest) -> PathBuf {
     data.join(format!("retired.{genesis}.json"))
 }
 
+/// A client of the next epoch, if this one has closed and that one gives its genesis.
+async fn find_heir(validator: &Handle) -> Option<Client> {
+    let own = validator.validator_set();
+    let PhaseInfo::Closed { successor, apis, .. } = validator.state().change_info(own).phase else {
+        return None;
+    };
+    Client::new(own.clone()).successor_at(successor, &apis).await.ok()
+}
+
+/// Returns once this validator has no quorum, and a third and one of the next epoch say that all which
+/// this one kept has had its life. Those who have a quorum go by their own relay chain, and end together.
+async fn wait_until_left_behind(validator: &Handle) {
+    loop {
+        let height = validator.state().height();
+        sleep(linger(validator)).await;
+        if validator.state().height() == height
+            && let Some(heir) = find_heir(validator).await
+            && heir.learn_locations().await
+            && let ask = (|at| heir.get::<Option<Digest>>(at, "/v1/change/earlier"))
+            && heir.agreed(heir.certain(), ask).await == Ok(None)
+        {
+            return;
+        }
+    }
+}
+
+fn linger(validator: &Handle) -> Duration {
+    let retention_ms = validator.validator_set().params().retention_ms;
+    Duration::from_millis((retention_ms / LINGER_SHARE).max(LEAST_LINGER_MS))
+}
+
 /// Returns once the next epoch needs nothing of this one for good.
 async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() -> bool) {
-    let (mut own, mut heir, mut overdue) = (None, None, 0_u64);
+    let (mut heir, mut overdue) = (None, 0_u64);
     loop {
         sleep(2 * PAUSE).await;
         let Some(successor) = validator.state().moved_to() else { continue };
@@ -40,12 +70,8 @@ async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() ->
         if blocking(move || files::read_text(&noted)).await.is_ok_and(|it| it == text) {
             return;
         }
-        if heir.is_none()
-            && let PhaseInfo::Closed { apis, .. } =
-                validator.state().change_info(validator.validator_set()).phase
-        {
-            let own = own.get_or_insert_with(|| Client::new(validator.validator_set().clone()));
-            heir = own.successor_at(successor, &apis).await.ok();
+        if heir.is_none() {
+            heir = find_heir(validator).await;
         }
         if let Some(heir) = &heir
             && heir.learn_locations().await
@@ -71,16 +97,24 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
             && may_switch_off(validator_set, &state.change_info(validator_set))
     };
     wait_until_copied(validator, data, is_due).await;
-    let json = loop {
-        if is_due()
-            && let Some(json) = Heirlooms::bequest(validator, data).await
-        {
-            break json;
+    let with_the_others = async {
+        loop {
+            if is_due()
+                && let Some(json) = Heirlooms::bequest(validator, data).await
+            {
+                sleep(linger(validator)).await;
+                return json;
+            }
+            sleep(PAUSE).await;
         }
-        sleep(PAUSE).await;
     };
-    let linger_ms = (validator_set.params().retention_ms / LINGER_SHARE).max(LEAST_LINGER_MS);
-    sleep(Duration::from_millis(linger_ms)).await;
+    let json = tokio::select! {
+        json = with_the_others => json,
+        // It may have missed the last proofs, and a quorum of the next epoch has them all.
+        () = wait_until_left_behind(validator) => {
+            Heirlooms::bequest(validator, data).await.unwrap_or_else(|| b"{}".into())
+        }
+    };
     loop {
         let (path, json) = (mark(data, validator_set.hash()), json.clone());
         match blocking(move || files::replace(&path, &json, files::PUBLIC)).await {

@@ -4,15 +4,17 @@
 //! would take too much memory. So there are two: a snapshot that is replaced stays while it is being
 //! fetched, and while both are, newcomers get the newer as it is.
 
-use super::catch_up::PIECE_BYTES;
+use super::catch_up::{LONGEST_SNAPSHOT_MS, PIECE_BYTES};
 use bytes::Bytes;
 use lattice_protocol::ValidatorIndex;
 use std::collections::BTreeMap;
 
 /// A snapshot is offered for this long after it was made, and kept this long after its last use.
 const SNAPSHOT_MS: u64 = 10_000;
-/// No honest validator gives one fetch longer. So liars cannot keep a snapshot on offer for ever.
+/// A replaced snapshot stays for this long at most, so liars cannot keep one on offer for ever.
 const LONGEST_FETCH_MS: u64 = 320_000;
+/// A large one may stay this long for each piece, which is 1 Mbit/s.
+const PIECE_MS: u64 = 8000;
 
 struct Offer {
     height: u64,
@@ -24,6 +26,11 @@ struct Offer {
 }
 
 impl Offer {
+    fn longest_fetch_ms(&self) -> u64 {
+        let pieces = self.bytes.len().div_ceil(PIECE_BYTES) as u64;
+        (pieces * PIECE_MS).clamp(LONGEST_FETCH_MS, LONGEST_SNAPSHOT_MS)
+    }
+
     fn is_being_fetched(&self, now_ms: u64) -> bool {
         self.fetchers.values().any(|(_, at_ms)| at_ms.abs_diff(now_ms) <= SNAPSHOT_MS)
     }
@@ -40,7 +47,7 @@ impl Offers {
     pub fn expire(&mut self, now_ms: u64) {
         self.newer.take_if(|offer| offer.used_ms.abs_diff(now_ms) > SNAPSHOT_MS);
         self.older.take_if(|(offer, since_ms)| {
-            !offer.is_being_fetched(now_ms) || since_ms.abs_diff(now_ms) > LONGEST_FETCH_MS
+            !offer.is_being_fetched(now_ms) || since_ms.abs_diff(now_ms) > offer.longest_fetch_ms()
         });
     }
 

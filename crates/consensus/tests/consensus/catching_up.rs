@@ -278,16 +278,31 @@ fn it_catches_up_although_a_snapshot_takes_longer_than_256_heights() {
     });
 }
 
-/// Bug 152. Each piece takes 7 s to come, and validator 3 asks for a new snapshot every 3 s.
+/// Bug 152.
 #[test]
 fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
-    let params = Params { leader_timeout_ms: 45_000, ..Params::with_block_time(20) };
+    fetch_a_snapshot_slowly(&["a", "bb", "ccc", "dddd"].map(String::from), 900_000, 400_000);
+}
+
+/// Bug 152. It takes over 320 s.
+#[test]
+#[ignore = "slow"]
+fn a_large_snapshot_arrives_over_a_thin_link() {
+    let name = |nth: usize| "x".repeat(nth);
+    fetch_a_snapshot_slowly(&Vec::from_iter((1..=26).map(name)), 2_000_000, 2_000_000);
+}
+
+/// Each piece takes 7 s to come, and validator 3 asks for a new snapshot every 3 s.
+fn fetch_a_snapshot_slowly(chains: &[String], module_bytes: usize, limit_ms: u64) {
+    let mut params = Params { leader_timeout_ms: 45_000, ..Params::with_block_time(20) };
+    params.total_module_bytes =
+        params.total_module_bytes.max((4 * chains.len() * module_bytes) as u32);
     crate::net::share_signature_work();
     run_as(params, Policy::default(), 4, 31, async |net| {
         net.advance(1, 200_000).await;
         net.crash(2);
-        for name in ["a", "bb", "ccc", "dddd"] {
-            net.register_a_large_chain(0, (name, 900_000), 200_000).await;
+        for name in chains {
+            net.register_a_large_chain(0, (name, module_bytes), 200_000).await;
         }
         while net.top() < 270 {
             net.time_an_entry(0, 200_000).await;
@@ -312,7 +327,7 @@ fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
         let (began_ms, mut lied_ms) = (net.now_ms(), 0);
         while net.counted("jumps") == 0 {
             let now_ms = net.now_ms();
-            assert!(now_ms < began_ms + 400_000, "no snapshot has come");
+            assert!(now_ms < began_ms + limit_ms, "no snapshot has come");
             if now_ms >= lied_ms + 3000 {
                 lied_ms = now_ms;
                 net.consensus(0).submit(net.nonce(0, now_ms).1);

@@ -29,12 +29,15 @@ impl Errands {
         let (reply, result) = mpsc::channel();
         let thread = thread::Builder::new().name("folder".into());
         let thread = thread.spawn(move || drop(reply.send(work())))?;
-        result.recv_timeout(patience).unwrap_or_else(|_| {
+        let Ok(result) = result.recv_timeout(patience) else {
             tracing::warn!(
                 "the folder of compiled code does not answer, and is not used until it does"
             );
             self.overdue.lock().push(thread);
-            Err(TimedOut.into())
-        })
+            return Err(TimedOut.into());
+        };
+        // To detach a thread that is just ending can crash (bug 840).
+        _ = thread.join();
+        result
     }
 }
