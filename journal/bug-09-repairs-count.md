@@ -27,3 +27,10 @@ It held, by reading: a paused reading keeps its doubts and settles nothing, and 
 load, and is stricter than it was.
 
 **Who found it.** The review of commit 5a09828.
+
+## Under seven validators
+
+There a chunk is half of its bundle, so no peer helps, and repair had 20 MB/s whatever the link. It now has a third of the link that the genesis states, which the registrar never grants (`a_small_network_repairs_with_a_third_of_its_link`).
+So by calculation it keeps up with ten blocks of 5 MiB a second from 1.3 Gbit/s on. That was not measured.
+
+The rest has no fix. If the chains use all that may be granted, they take twice what is left for repair, and a day cannot come back within a day. Nothing is lost by that: `chunks_missing` and `/readyz` wait until the rest has expired.

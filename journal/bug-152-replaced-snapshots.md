@@ -15,4 +15,9 @@ A fetch counts only while its peer asks for the next piece within 10 s, and a pe
 
 **What it cost.** Memory for a second snapshot. Two liars can keep a large snapshot on offer for 320 s, where one could for 60 s, so a validator may have more blocks to fetch after it.
 
-**Its limit** is as before: a piece of 1 MiB must come within 10 s, and the whole within 320 s.
+## A large snapshot
+
+The whole had to come within 320 s, so the largest state never arrived over less than 27 Mbit/s. A fetch now gets up to 25 minutes, and a replaced snapshot stays for 8 s a piece within that.
+`a_large_snapshot_arrives_over_a_thin_link` fetches 50 pieces of 7 s each beside a liar. The cost is that liars can keep a large snapshot on offer for as long.
+
+**Its limit.** A piece of 1 MiB must come within 10 s, and the largest state needs 6 Mbit/s. Much more time would not help, since the relay blocks that follow a snapshot are kept for an hour.

@@ -16,4 +16,4 @@ summary: "A disk that was mounted just while a file was opened got a stray recor
 
 **What it cost.** A second listing of the data directory for each file that is opened.
 
-**Its limits.** The opening itself can still leave a file there that has only its header. It is not removed, since it may be that disk's own. A removal can race with a mount in the same way, which has not been seen.
+**Its limits.** The opening itself can still leave a file there that has only its header. It is not removed, since it may be that disk's own. A removal can race with a mount in the same way, which has not been seen. It would take one file of the same name, and the next start notices a lost segment (`a_lost_folder_and_any_lost_or_emptied_segment_are_noticed`).

@@ -9,6 +9,9 @@ Only one thing on the runtime starts so many short threads: each lookup of a pee
 
 **The fix.** A lookup's thread gives its result, and then waits until it has been detached.
 
-**No test shows it.** That the lookups were the caller is inferred, and we could not reproduce the crash: a small program started and detached 117,000 short threads without one.
+**The evidence.** A first small program detached 117,000 short threads without a crash. [`detach.c`](../experiments/detach/detach.c) stops the caller after each instruction in turn, and lets the thread end there.
+That alone did not crash either: a stack is unmapped only when the next thread ends. With a second thread it died of SIGSEGV in five runs of five, and in none of five if the thread waits as the fix has it. That the lookups were the caller is still inferred.
+
+**The same mistake elsewhere.** The threads for a block's parts and for the folder of compiled code were detached just when they might end. Both are now joined.
 
 **The wrong guess** was that a recent change to a validator's start had caused it.

@@ -78,4 +78,4 @@ So neither a new disk nor one that was switched off serves a bundle for longer t
 [Chunks now go by the floor](ticks-and-records.md), which also replaced the ages that peers vouched for. A restored chunk goes with the others, and so does one on a disk that was switched off.
 Three of the tests that were expected to fail now hold as part of `retention.rs`, and a fourth in a new form.
 
-What is left has no fix: a time in which over a third are switched off looks exactly like clocks that jumped. A new disk also still keeps the proofs that it restores for two whole days.
+What is left has no fix: a time in which over a third are switched off looks exactly like clocks that jumped. Restored proofs now go with the others too (`replacing_disks_in_turn_keeps_the_proofs_that_outlive_their_chunks_and_no_older_one`).

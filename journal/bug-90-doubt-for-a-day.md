@@ -30,3 +30,5 @@ That doubles the signatures and syncs of saving, and changes the proof that clie
 
 [Only a block with a record can now leave a doubt](ticks-and-records.md), and that takes the votes of a third and one.
 It counts as missing after every start, since leaving plain restarts out [lost blocks](bug-1009-old-copy-asks-for-lists.md). That has no fix: with the liars silent, a saved block whose holders are slow looks the same.
+
+Such a doubt keeps a restarted validator [from being ready](bug-207-ready-is-not-repaired.md) for 30 s only.

@@ -71,8 +71,20 @@ def down_at_retirement(net: Net) -> bool:
     return until("it has retired too", lambda: has_retired(sleeper), 100)
 
 
+def walled_in(net: Net) -> bool:
+    """Old validators that cannot call the new ones retire all the same (bug 1546)."""
+    kept_mail_cases.begin(net, 10)
+    old = list(net.v)
+    until("all are connected", lambda: all(net.ask(it, "/v1/status")["got"]["validator"]["peers"] == 3 for it in old))
+    for validator in old:
+        validator.disk("no_calls")
+    kept_mail_cases.change_validators(net, dict(enumerate(old)), [0, 1, 2, 3], 2)
+    sleep(150)
+    return all(has_retired(it) for it in old)
+
+
 def has_retired(validator: Server) -> bool:
     return any(validator.data.glob("retired.*")) and not (validator.data / "log-blocks").exists()
 
 
-CASES = (replaced_by_readyz, no_threads, down_at_retirement)
+CASES = (replaced_by_readyz, no_threads, down_at_retirement, walled_in)

@@ -26,7 +26,7 @@ import rules  # noqa: E402  The project's test chain, and its twin.
 from record import SAVED, is_stored  # noqa: E402, F401
 from wires import Wires  # noqa: E402
 
-DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7, flaky_reads=8, chunk_reads_fail=9, uncached_reads_fail=10, no_threads=11, reads_fail_after=100)
+DISKS = dict(sound=0, full=1, writes_fail=2, syncs_fail=3, stalled=4, folder_syncs_fail=5, reads_fail=6, bad_sectors=7, flaky_reads=8, chunk_reads_fail=9, uncached_reads_fail=10, no_threads=11, no_calls=12, reads_fail_after=100)
 TIED = ["setpriv", "--pdeathsig", "KILL"] if shutil.which("setpriv") else []
 # A tied process dies with the thread that started it, so one lasting thread starts them all.
 STARTER = concurrent.futures.ThreadPoolExecutor(1)

@@ -72,7 +72,8 @@ fn it_outlasts_an_outage_of_reads_in_which_the_horizon_passes_it() {
             let asked = handle.final_block(&tip.header.body.chain, 1);
             assert!(proofs::amid_forgeries(world, |_| {}, asked).await.is_err());
         }
-        proofs::grow_old(world, 5).await;
+        world.age(5 * HOUR_MS).await;
+        world.run_heights(5 * PERIOD).await;
         world.machines.iter().for_each(|machine| machine.disk.fail_reads(0));
         world.run_for(70_000).await;
         expect_proof(world, 3, &tip).await;

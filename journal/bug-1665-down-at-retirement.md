@@ -1,0 +1,11 @@
+# Bug 1665: A validator that was down at retirement never ended
+
+**Fixed.** It was known from reading, and the case `down_at_retirement` then showed it on real processes.
+
+**The cause.** A closed epoch's validator learnt from its own relay chain that its time was over. Once the others had ended, that chain had no quorum.
+
+**The fix.** If its relay chain has stood still for an hour, it asks the next epoch. It ends once a quorum there has its copies, and a third and one say that the old epoch's data has had its life. They go by their own attested time.
+
+**The cost.** Its file `retired.HASH.json` can lack the last proofs, which the next epoch has.
+
+**Its limit.** A validator that never saw the closing does not know whom to ask. Nor can it ask an epoch that has retired too. Its operator must then stop it.
