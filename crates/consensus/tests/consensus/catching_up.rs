@@ -286,7 +286,7 @@ fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
 
 /// Bug 152. It takes over 320 s.
 #[test]
-#[ignore = "slow"]
+#[ignore = "long"]
 fn a_large_snapshot_arrives_over_a_thin_link() {
     let name = |nth: usize| "x".repeat(nth);
     fetch_a_snapshot_slowly(&Vec::from_iter((1..=26).map(name)), 2_000_000, 2_000_000);
