@@ -638,3 +638,15 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 |---|---|---|
 | `liars_and_a_wrong_clock_cannot_end_a_blocks_day_early`, and two `a_saved_block_is_served…` | They keep a validator from repairing a block by losing the votes for its record. A list now tells of the block too. | They lose those lists as well, and keep every check. `nor_can_they_while_the_block_is_being_repaired` plays the first with the lists delivered. |
 | `a_silent_liar_and_a_half_spread_block_leave_nothing_missing_after_a_restart`, `after_a_restart_such_a_block_is_unsure…` | They demanded the 0 that [loses a block](bug-1009-old-copy-asks-for-lists.md) on an old copy. | With the same faults, their successors demand a count above 0. The first also demands 0 and the chunk once the silent holder answers. |
+
+## With the gateway's gaps and twins
+
+| test | the change |
+|---|---|
+| `no_flipped_bit_is_believed` | A damaged queued block must show as a gap, where it had to fail the start (bug 1620). |
+| `a_queue_crosses_although_the_tips_own_file_is_lost` | It was expected to fail. It now starts a gateway, and also has a winner that is no twin (bug 1182). |
+| `calls_losers_wrong` | Its winner is a real block with a proof, since only that shows that it is no twin (bug 1520). |
+| The helper `patiently` | It also repeats a post that gets 500 because the gateway has not learned its tip (bug 1013). |
+| The case `mail_answers` | The same body in another envelope must get its first block, and 409 only with another head (bug 1524). |
+| The cases `damaged_mail` and `overlaid_mailbox` | They wait for the mailbox's file, since `whole` is gone (bug 1411). |
+| The case `crossings` and the act `crowds` | They have their first forms again (bugs 1400 and 1401). |

@@ -175,6 +175,27 @@ def longer_letter(net: Net) -> bool:
     return bool(ready == (2, 2) and shop.make(b"", "take=bank:2") and is_sound(net))
 
 
+def overlapping_letters(net: Net) -> bool:
+    """Backups have left three letters that overlap, and a block takes all but the last message (P113; bug 1625)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    gateway = shop.gateway
+    bank.make(paying(0))
+    for first in range(3):
+        bank.make(paying(first + 1))
+        gateway.wipe()
+        bring_back([gateway])
+        hand_over(bank, shop, first)
+        gateway.copy_over()
+    gateway.roll_back()
+    bring_back([gateway])
+    shop.make(b"", "take=bank:3")
+    until("the first is removed", lambda: not (gateway.data / "mail/in/bank.0").exists())
+    gateway.kill()
+    bring_back([gateway])
+    return bool(shop.peer("bank")["ready"] == 1)
+
+
 def overlaid_mailbox(net: Net) -> bool:
     """A backup is copied over the folder that has the chain's only mailbox (P89, P301; bug 1167)."""
     begin(net)
@@ -322,5 +343,5 @@ CASES = (
     *(current_inbox, unfetched_partner),
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
     *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
-    *(vanished_mail, archived_mail, imported_mailbox, longer_letter),
+    *(vanished_mail, archived_mail, imported_mailbox, longer_letter, overlapping_letters),
 )

@@ -3,7 +3,9 @@
 use super::{
     Disk, DiskError, Gateway,
     ledger::{Ledger, disk_fails, lacks, terms_are_old},
+    mail::has_body_of,
     parents::{doubt, leads_elsewhere},
+    twins::Fate,
 };
 use bytes::Bytes;
 use lattice_client::{Draft, Work, blocking, describes};
@@ -51,6 +53,11 @@ impl Post {
     pub fn repeats(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
         self.head.is_none_or(|head| head == header.head)
             && describes(validator_set, header, &self.bundle)
+    }
+
+    /// The same, if it was prepared again and has got another envelope.
+    fn has_body_of(&self, header: &Header) -> bool {
+        self.head.is_none_or(|head| head == header.head) && has_body_of(header, &self.bundle)
     }
 }
 
@@ -104,7 +111,8 @@ impl Gateway {
         };
         let validator_set = self.client.validator_set().clone();
         let is_placed = post.is_placed;
-        let is_same = move |header: &Header| post.repeats(&validator_set, header);
+        let is_same =
+            move |header: &Header| post.repeats(&validator_set, header) || post.has_body_of(header);
         let Some(child) = blocking(move || children.into_iter().find(is_same)).await else {
             return Err(if may_lack_child && !is_placed {
                 in_doubt(&problem, parent)
@@ -191,11 +199,23 @@ impl Gateway {
             return self.again(&terms, child, parent, post).await;
         }
         if let Err(problem) = self.may_build_on(&terms, parent) {
-            let has_lost = timeout(DENIAL_TIME, self.has_lost(parent, &terms));
-            if problem.code.is_passing() && has_lost.await == Ok(true) {
-                return Err(leads_elsewhere());
+            let fate = timeout(DENIAL_TIME, self.fate(parent.id));
+            let is_idle = || {
+                let ledger = self.ledger.borrow();
+                ledger.may_sign().is_ok() && ledger.newest(&terms) == ledger.finalized
+            };
+            if !problem.code.is_passing() {
+                return Err(problem);
             }
-            return Err(problem);
+            return Err(match fate.await {
+                Ok(Ok(Some(Fate::Lost))) => leads_elsewhere(),
+                Ok(Ok(Some(Fate::Twin(number)))) if number < parent.number && is_idle() => {
+                    Code::Dropped.because(format!(
+                        "block {number} is final under another id, so post the later ones again"
+                    ))
+                }
+                _ => problem,
+            });
         }
         if let Some(draft) = self.repeated(&terms, parent, post.clone()).await {
             return self.enqueue(draft).await;
@@ -209,7 +229,7 @@ impl Gateway {
             return Ok(status);
         }
         self.has_place(&draft, parent)?;
-        self.change(|ledger| ledger.too_slow.remove(&draft.id()));
+        self.change(|ledger| ledger.doomed.remove(&draft.id()));
         self.enqueue(draft).await
     }
 
@@ -231,7 +251,7 @@ impl Gateway {
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
     pub(super) async fn enqueue(self: &Arc<Self>, draft: Draft) -> Result<BlockStatus, Problem> {
         // The record of its drop must tell the next start the same.
-        let is_slow = self.ledger.borrow().too_slow.contains(&draft.id());
+        let is_slow = self.ledger.borrow().doomed.contains(&draft.id());
         let write = if is_slow { Disk::restore } else { Disk::accept };
         self.write_block(draft.clone(), write).await.map_err(|error| {
             tracing::error!(%error, "a block cannot be written");
@@ -248,7 +268,17 @@ impl Gateway {
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");
         let status = BlockStatus::new(&draft.header.body, Stage::Received);
+        let original =
+            self.epoch.originals.lock().get(&draft.id()).copied().filter(|old| *old != draft.id());
+        let twins = original.map(|old| self.epoch.twins_after(&[(old, draft.id())].into()));
+        if let Some(twins) = twins.clone() {
+            // Without it, a restart knows the old id only once the twin is final.
+            _ = self.on_disk(move |disk| disk.record_twins(&twins)).await;
+        }
         self.change(|ledger| {
+            if let Some(twins) = twins {
+                self.epoch.twins.send_replace(twins);
+            }
             ledger.add(draft.header.body.clone());
             ledger.counts.accepted += 1;
         });
@@ -268,23 +298,26 @@ impl Gateway {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
         self.restore_mail(&child, &bundle).await?;
-        if blocking(move || header.parent == parent.id && post.repeats(&validator_set, &header))
-            .await
-        {
-            return self.keep(terms, &child.header, bundle).await.map(|()| child);
-        }
-        let same = if crate::mail::has_body_of(&child.header, bundle).await {
-            ", with the same body"
-        } else {
-            ""
+        let compare = move || match post.repeats(&validator_set, &header) {
+            _ if header.parent != parent.id => (false, false, false),
+            true => (true, true, true),
+            false => (false, post.has_body_of(&header), has_body_of(&header, &post.bundle)),
         };
+        let (has_its_bundle, is_same, has_its_body) = blocking(compare).await;
+        if is_same {
+            return self
+                .keep(terms, &child.header, has_its_bundle.then_some(bundle))
+                .await
+                .map(|()| child);
+        }
+        let same = if has_its_body { ", with the same body" } else { "" };
         let BlockStatus { number, id, stage, .. } = child;
         // The post may repeat the rival.
         if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
             return Err(doubt());
         }
-        if self.ledger.borrow().too_slow.contains(&id) {
-            self.ledger.borrow().has_no_slow_block()?;
+        if self.ledger.borrow().doomed.contains(&id) {
+            self.ledger.borrow().has_no_doomed_block()?;
         }
         let taken =
             format!("that would fork the chain: its block {number} is {id}, now {stage}{same}");
@@ -293,7 +326,12 @@ impl Gateway {
 
     /// A repeat's 200 says as much as the first: the block is on disk. Its file may have been lost or
     /// damaged since, and the poster may be about to throw away the only other copy.
-    async fn keep(&self, terms: &ChainInfo, header: &Header, bundle: Bytes) -> Result<(), Problem> {
+    async fn keep(
+        &self,
+        terms: &ChainInfo,
+        header: &Header,
+        bundle: Option<Bytes>,
+    ) -> Result<(), Problem> {
         let (id, own) = (header.id(), header.clone());
         let is_alive = || self.ledger.borrow().alive(id).is_some();
         // It may become final, and lose its file for that reason, while the file is read.
@@ -301,6 +339,7 @@ impl Gateway {
         {
             return Ok(());
         }
+        let bundle = bundle.ok_or_else(|| in_doubt(&disk_fails(), header.parent))?;
         tracing::warn!(block = %id, "a queued block's file is lost or damaged, and is written again");
         let signed = SignedHeader::new(self.client.validator_set(), &self.key, header.clone());
         let draft = Draft { header: signed, bundle, chain_updates: None, key: None };

@@ -1,7 +1,12 @@
 //! Seeing accepted blocks to their ends.
 
-use super::{DiskError, Gateway, ledger::open_status};
-use lattice_client::{Code, Draft, Progress, Undelivered, against_final};
+use super::{
+    DiskError, Gateway,
+    ledger::open_status,
+    twins::{Fate, behind_a_twin},
+};
+use futures::TryFutureExt;
+use lattice_client::{Draft, Progress, Undelivered, against_final};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, Proof, WINDOW};
 use std::{
@@ -98,24 +103,14 @@ impl Gateway {
 
     /// A block is no orphan if its ancestor has only lost to its own twin. Its bundle can still follow.
     async fn orphans_end(&self, header: &Header) -> Undelivered {
-        let mut id = header.parent;
+        let ended = Instant::now();
         loop {
-            let known = self.ledger.borrow().status(id);
-            let Some(ancestor) = known.filter(|it| !it.stage.is_dead()) else {
-                return Undelivered::Orphaned;
-            };
-            let has_twin = async {
-                let proof = self.client.final_block(&self.chain, ancestor.number).await?;
-                self.client.is_twin(&ancestor.header, &proof).await
-            };
-            match has_twin.await {
-                Ok(true) => {
-                    let why = format!("block {} is final under another id", ancestor.number);
-                    return Undelivered::RefusedByTerms(why);
-                }
-                Err(error) if error.code() == Some(Code::NotFinal) => id = ancestor.parent,
-                Err(error) if !error.is_lasting() => tokio::time::sleep(RETRY).await,
-                _ => return Undelivered::Orphaned,
+            let fate = self.confirm(ended).and_then(|()| self.fate(header.id()));
+            match fate.await {
+                Ok(Some(Fate::Twin(number))) => return behind_a_twin(number),
+                Err(problem) if problem.code.is_passing() => tokio::time::sleep(RETRY).await,
+                Err(problem) => return Undelivered::Undetermined(problem.detail),
+                Ok(_) => return Undelivered::Orphaned,
             }
         }
     }
@@ -254,8 +249,12 @@ fn ended(header: &Header, stage: Stage, reason: String) -> BlockStatus {
     BlockStatus { reason: Some(reason), ..BlockStatus::new(header, stage) }
 }
 
-pub(super) fn was_too_slow(status: &BlockStatus) -> bool {
-    status.reason.as_ref().is_some_and(|reason| reason.starts_with(TOO_SLOW))
+/// Whether it may have been dropped as too slow or too old, which its header and the terms do not show.
+pub(super) fn is_doomed(status: &BlockStatus) -> bool {
+    let ages =
+        status.header.mail.as_ref().is_some_and(|it| it.until_ms.is_some() || it.epoch.is_some());
+    status.stage == Stage::Dropped && ages
+        || status.reason.as_ref().is_some_and(|reason| reason.starts_with(TOO_SLOW))
 }
 
 pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {

@@ -3,17 +3,19 @@
 //! A [`Gateway`] serves one epoch. When the chain has arrived in a later one, the queued blocks are
 //! signed again into a folder `epoch-N` of the data directory, which appears whole or not at all.
 //! Another `Gateway` starts on that, and takes over the requests that are under way.
-//!
-//! A gateway that has lost its disk finds a final twin only while that bundle and the old header are
-//! kept.
 
-use super::{DiskError, Error, Gateway, archive::or_network, disk::name_of, founding, leftovers};
+use super::{
+    DiskError, Error, Gateway,
+    archive::or_network,
+    disk::{at, name_of},
+    founding, leftovers,
+};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use lattice_client::{Crossing, blocking};
 use lattice_http::{
-    Code, Problem,
+    Problem,
     server::{Caller, Hint, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
@@ -22,13 +24,15 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::sync::{OwnedMutexGuard, watch};
 
-const TWIN_TIME: Duration = Duration::from_secs(2);
-const GENESIS: &str = "genesis.json";
+pub(super) const GENESIS: &str = "genesis.json";
 pub(super) const TWINS: &str = "twins.json";
 
 pub(super) type Twins = BTreeMap<BlockId, BlockId>;
@@ -40,6 +44,8 @@ pub(super) struct Epoch {
     pub twins: watch::Sender<Twins>,
     /// From twins that are not queued yet to the ids under which an earlier epoch holds them.
     pub originals: parking_lot::Mutex<BTreeMap<BlockId, BlockId>>,
+    /// Whether the chain has arrived in a later epoch, so that this one can answer no post.
+    pub is_over: AtomicBool,
     next: watch::Sender<Option<Arc<Gateway>>>,
 }
 
@@ -55,17 +61,26 @@ impl Epoch {
             folder: folder.into(),
             twins: watch::Sender::new(twins),
             originals: Default::default(),
+            is_over: false.into(),
             next: watch::Sender::default(),
         })
     }
 
     /// The twins once these `later` ones have joined them.
     pub fn twins_after(&self, later: &Twins) -> Twins {
-        let mut twins = self.twins.borrow().clone();
-        twins.values_mut().for_each(|id| *id = *later.get(id).unwrap_or(id));
-        twins.extend(later);
-        twins
+        joined(self.twins.borrow().clone(), later)
     }
+}
+
+pub(super) fn joined(mut twins: Twins, later: &Twins) -> Twins {
+    twins.values_mut().for_each(|id| *id = *later.get(id).unwrap_or(id));
+    twins.extend(later);
+    twins
+}
+
+pub(super) fn write_twins(path: &Path, twins: &Twins) -> Result<(), DiskError> {
+    let json = serde_json::json!(twins).to_string();
+    lattice_files::replace(path, json.as_bytes(), lattice_files::PRIVATE).map_err(at(path))
 }
 
 /// The folder of the newest epoch that `data` has been used in, and that epoch. It may be before or
@@ -174,78 +189,17 @@ impl Gateway {
         self.epoch.twins.borrow().get(&id).copied().unwrap_or(id)
     }
 
-    /// The final twin of a block that another gateway, or a lost disk, has taken across. An error
-    /// claims nothing, where "it has lost" could make a team pay twice.
-    pub(super) async fn final_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
-        let search = self.find_twin(block);
-        if block.stage != Stage::Dropped {
-            return search.await;
-        }
-        // "Dropped" claims nothing, so it stands while the network cannot say more.
-        Ok(tokio::time::timeout(TWIN_TIME, search).await.ok().and_then(Result::ok).flatten())
-    }
-
-    async fn find_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
-        let may_have_crossed =
-            self.client.validator_set().epoch() > 1 && block.stage < Stage::Included;
-        let may_have_one = block.chain == self.chain
-            && (may_have_crossed || matches!(block.stage, Stage::Expired | Stage::Dropped))
-            && block.number > 0;
-        let (is_due, is_own) = {
-            let ledger = self.ledger.borrow();
-            (block.number <= ledger.final_number(), ledger.knows(block.id))
-        };
-        let proof = match (may_have_one, is_due, is_own) {
-            (true, true, _) => self.due_proof(block.number).await,
-            // The ledger may be behind, as it is just after a start.
-            (true, false, false) => {
-                self.final_block(&self.chain, block.number, Duration::ZERO).await
-            }
-            _ => return Ok(None),
-        };
-        let proof = match proof {
-            Err(no) if matches!(no.code, Code::Expired | Code::NotFinal) => return Ok(None),
-            proof => proof?,
-        };
-        if !self.may_share_parent(&block.header, &proof.header).await? {
-            return Ok(None);
-        }
-        let _turn = self.fetches.acquire().await;
-        match self.questions.client.is_twin(&block.header, &proof).await {
-            Ok(is_twin) => Ok(is_twin.then_some(proof)),
-            Err(error) if error.is_lasting() => {
-                let code = error.code().filter(|it| *it == Code::Expired).unwrap_or(Code::NoRecord);
-                let id = proof.ruling.block;
-                Err(code.because(format!(
-                    "the final block {id} may be its twin; its bundle is not kept"
-                )))
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// The same bundle after another history is another block.
-    async fn may_share_parent(
-        &self,
-        own: &lattice_protocol::Header,
-        winner: &lattice_protocol::Header,
-    ) -> Result<bool, Problem> {
-        let parent = self.ledger.borrow().status(own.parent);
-        Ok(match parent {
-            _ if own.parent == winner.parent => true,
-            Some(parent) if parent.stage.is_dead() => false,
-            // With another number of validators, each step would fetch a bundle.
-            Some(parent) if own.chunk_root == winner.chunk_root => {
-                Box::pin(self.final_twin(&parent)).await?.is_some()
-            }
-            _ => own.parent_head == winner.parent_head,
-        })
-    }
-
     /// Waits for a post's turn, and gives the gateway that is to take it. All epochs share the turns.
     pub(super) async fn take_turn(self: Arc<Self>) -> (Arc<Self>, OwnedMutexGuard<()>) {
-        let turn = self.turn.clone().lock_owned().await;
-        let newest = self.newest();
+        let (newest, turn) = loop {
+            let (turn, newest) = (self.turn.clone().lock_owned().await, self.newest());
+            if !newest.epoch.is_over.load(Relaxed) {
+                break (newest, turn);
+            }
+            // The crossing waits for a turn too.
+            drop(turn);
+            drop(newest.epoch.next.subscribe().wait_for(Option::is_some).await);
+        };
         if !Arc::ptr_eq(&self, &newest) {
             newest.catch_up().await;
         }

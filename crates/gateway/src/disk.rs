@@ -10,8 +10,8 @@
 
 use crate::{
     archive::Archive,
-    carry::was_too_slow,
-    crossing::{TWINS, Twins},
+    carry::is_doomed,
+    crossing::{TWINS, Twins, write_twins},
 };
 use lattice_client::Draft;
 use lattice_http::wire::{BlockStatus, Stage};
@@ -49,6 +49,8 @@ pub enum DiskError {
          is mounted late. It has left that data as it is. Start it again"
     )]
     Replaced(PathBuf),
+    #[error("{0} is another chain's letter, so nothing of that backup is imported")]
+    ForeignLetter(PathBuf),
     #[error("cannot use {0}: {1}")]
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. Post that block again, and name its parent")]
@@ -82,7 +84,7 @@ pub(super) struct Found {
     pub once_dropped: Vec<Header>,
     pub dead: Vec<BlockStatus>,
     /// Blocks that were dropped for their time, whether or not they are queued again.
-    pub too_slow: BTreeSet<BlockId>,
+    pub doomed: BTreeSet<BlockId>,
     /// Queued blocks of which only the files' names are left.
     pub damaged: BTreeMap<u64, BlockId>,
     pub finalized: Option<Tip>,
@@ -155,7 +157,7 @@ impl Disk {
                 Some(_) => disk.remove(&path)?,
             }
         }
-        found.too_slow = found.dead.iter().filter(|it| was_too_slow(it)).map(|it| it.id).collect();
+        found.doomed = found.dead.iter().filter(|it| is_doomed(it)).map(|it| it.id).collect();
         found.dead.retain(|dead| !found.once_dropped.contains(&dead.header));
         Ok((disk, found))
     }
@@ -281,8 +283,7 @@ impl Disk {
 
     pub fn record_twins(&self, twins: &Twins) -> Result<(), DiskError> {
         self.is_in_place()?;
-        let path = self.root.join(TWINS);
-        lattice_files::replace(&path, &json(twins), lattice_files::PRIVATE).map_err(at(&path))
+        write_twins(&self.root.join(TWINS), twins)
     }
 
     /// Removes the record of a death.

@@ -120,7 +120,7 @@ impl Gateway {
         old: BlockId,
         twin: Tip,
     ) -> Result<Option<bool>, Problem> {
-        if self.twin_of(old) == twin.id || self.epoch.originals.lock().get(&twin.id) == Some(&old) {
+        if self.twin_of(old) == twin.id {
             return Ok(Some(true));
         }
         let Some(old) = if_known(self.client.block(old).await)? else { return Ok(None) };

@@ -84,7 +84,7 @@ pub(super) struct Ledger {
     /// Queued blocks of which the start found only the names.
     pub damaged: BTreeMap<u64, BlockId>,
     /// Blocks that an earlier run dropped for their time, and that this one has not signed again.
-    pub too_slow: BTreeSet<BlockId>,
+    pub doomed: BTreeSet<BlockId>,
     pub rate: Rate,
     pub strays: Strays,
     dead: VecDeque<BlockStatus>,
@@ -112,7 +112,7 @@ impl Ledger {
             earlier: Vec::new(),
             loose: BTreeSet::new(),
             damaged: found.damaged,
-            too_slow: found.too_slow,
+            doomed: found.doomed,
             rate: Rate::default(),
             strays: Strays::default(),
             dead: found.dead.into(),
@@ -184,7 +184,10 @@ impl Ledger {
             tip.id != parent && self.status(parent).is_none_or(lies_below)
         };
         // An empty disk knows no tip until the network has answered.
-        let is_strange = || self.status(parent).is_none() && self.taken_children(parent).is_empty();
+        let is_strange = || {
+            self.status(parent).is_none_or(|it| matches!(it.stage, Stage::Expired | Stage::Dropped))
+                && self.taken_children(parent).is_empty()
+        };
         self.finalized.map_or_else(is_strange, is_below) && self.final_child(parent).is_none()
     }
 
@@ -272,7 +275,7 @@ impl Ledger {
                 format!("block {}, which it lacks, to be rebuilt or posted again", body.id());
             return Err(waits_for(&what, body.number));
         }
-        self.has_no_slow_block()?;
+        self.has_no_doomed_block()?;
         if self.next_spare().is_some() || self.next_graft().is_some() {
             return Err(Code::Unavailable.because("the gateway is taking up a block of its queue"));
         }
@@ -289,11 +292,11 @@ impl Ledger {
 
     /// A start offers such a block again, since its disk may be old. It will most likely be dropped
     /// again, so until it is stored it gets no child, and keeps no sibling out for good.
-    pub fn has_no_slow_block(&self) -> Result<(), Problem> {
+    pub fn has_no_doomed_block(&self) -> Result<(), Problem> {
         let is_open = |it: &&Alive| it.stage < Stage::Backed && !self.has_passed(&it.header);
-        match self.too_slow.iter().filter_map(|id| self.alive(*id)).find(is_open) {
+        match self.doomed.iter().filter_map(|id| self.alive(*id)).find(is_open) {
             Some(Alive { id, .. }) => Err(Code::Unavailable.because(format!(
-                "block {id} was too slow, and is offered once more after a restart"
+                "block {id} was dropped, and is offered once more after a restart"
             ))),
             None => Ok(()),
         }

@@ -28,6 +28,7 @@ mod restore;
 mod rounds;
 mod routes;
 mod rules;
+mod twins;
 
 pub use disk::{DiskError, vet_format};
 pub use founding::found;
@@ -138,6 +139,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     restore::import(&data, &validator_set, &chain)?;
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     restore::gather_deaths(&data, &folder, &found)?;
+    restore::gather_twins(&data, &folder)?;
     let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
         Ordering::Less => (Client::new(found), Some(client)),
         _ if found.hash() == validator_set.hash() => (client, None),
@@ -181,6 +183,7 @@ async fn through_epochs(
             error = work(&gateway, force_block) => return Err(error.into()),
             crossing = arrival => crossing,
         };
+        gateway.epoch.is_over.store(true, std::sync::atomic::Ordering::Relaxed);
         let _turn = gateway.turn.clone().lock_owned().await;
         let folder = gateway.cross(data, &mut crossing).await?;
         let (chain, key) = (gateway.chain.clone(), gateway.key.clone());

@@ -121,29 +121,4 @@ impl Gateway {
             })),
         }
     }
-
-    /// Whether `block` or an ancestor is invalid or a rival of a final block. No ruling says so of one
-    /// that was never included, but each header is verified by its id.
-    pub(super) async fn has_lost(&self, block: Tip, terms: &ChainInfo) -> bool {
-        let finalized = self.ledger.borrow().final_tip(terms);
-        let (mut number, mut id) = (block.number, block.id);
-        while number > finalized.number {
-            if self.ledger.borrow().flawed.contains(&id) {
-                return true;
-            }
-            let own = self.ledger.borrow().status(id);
-            id = match own {
-                Some(status) => status.parent,
-                None => match self.client.hasty().block(id).await {
-                    Ok(status) => status.header.parent,
-                    Err(_) => match self.client.hasty().held_header(id).await {
-                        Ok(header) => header.parent,
-                        Err(_) => return false,
-                    },
-                },
-            };
-            number -= 1;
-        }
-        number == finalized.number && id != finalized.id
-    }
 }

@@ -2,15 +2,14 @@
 //! damaged ones, and a new token with a revoked one.
 
 use crate::{
-    crossing::{TWINS, locate},
+    crossing::{Epoch, GENESIS, TWINS, Twins, joined, locate, write_twins},
     disk::{DiskError, at, is_a_blocks_name, lock, unsealed, vet_format},
     leftovers::{entries, epoch_folders},
-    mail::merge_letters,
+    mail::{OFFERED, merge_letters, vet_letters},
 };
 use lattice_files as files;
-use lattice_protocol::{BlockId, ChainName, ValidatorSet};
+use lattice_protocol::{ChainName, Digest, ValidatorSet};
 use std::{
-    collections::BTreeMap,
     fs,
     io::ErrorKind::NotFound,
     path::{Path, PathBuf},
@@ -45,12 +44,26 @@ pub(crate) fn import(
     } else {
         fs::read_to_string(&owner).map_err(at(&owner))?
     };
-    let known = [given.clone(), locate(data, given)?.1, locate(&source, given)?.1];
+    // The backup may have to mend the data directory first, or to complete an import that was cut short.
+    let own = match locate(data, given) {
+        Err(DiskError::Io(..)) => given.clone(),
+        found => found?.1,
+    };
+    let (path, ending) = (data.join("owner"), format!(" {chain}\n"));
+    if fs::read(&path).is_ok_and(|it| is_sound(&path, &it) && !it.ends_with(ending.as_bytes())) {
+        return Err(DiskError::Foreign(data.into()));
+    }
+    let (newest, theirs) = locate(&source, given)?;
+    let known = [given.clone(), own, theirs];
     let is_its = |epoch: &ValidatorSet| owner.ends_with(&format!(" {} {chain}\n", epoch.hash()));
-    if !is_only_mail && !known.iter().any(|newest| newest.ancestry().any(is_its)) {
+    if is_only_mail {
+        merge_mail(&source.join("mail"), &data.join("mail"), chain)?;
+    } else if known.iter().any(|newest| newest.ancestry().any(is_its)) {
+        merge(paths, data)?;
+        merge(entries(&newest.join("dead"))?, &locate(data, given)?.0.join("dead"))?;
+    } else {
         return Err(DiskError::Foreign(source));
     }
-    merge(paths, data)?;
     let mut names = (1..u32::MAX).map(|number| data.join(format!("imported-{number}")));
     let spent = names.find(|name| name.symlink_metadata().is_err()).unwrap_or_default();
     match fs::rename(&source, &spent) {
@@ -63,6 +76,51 @@ pub(crate) fn import(
         }
     }
     Ok(())
+}
+
+/// Only its letters show whose it is. So a mailbox counts only once a header has its root, and a tally never.
+fn merge_mail(source: &Path, target: &Path, chain: &ChainName) -> Result<(), DiskError> {
+    vet_letters(source, chain)?;
+    let those = |names: &[&str]| {
+        Vec::from_iter(names.iter().map(|name| source.join(name)).filter(|path| path.exists()))
+    };
+    merge(those(&["in", "out", "unproven", OFFERED]), target)?;
+    merge(
+        [entries(&source.join("mailboxes"))?, those(&["mailbox"])].concat(),
+        &target.join(OFFERED),
+    )
+}
+
+/// A backup may bring an earlier epoch's folder, whose ids the gateway in `home` has never known.
+pub(crate) fn gather_twins(data: &Path, home: &Path) -> Result<(), DiskError> {
+    let mut folders = epoch_folders(data)?;
+    folders.sort();
+    let of = |folder: &Path| read_twins(&fs::read(folder.join(TWINS)).unwrap_or_default());
+    let earlier = folders.iter().fold(Twins::new(), |all, (_, folder)| joined(all, &of(folder)));
+    let own = Epoch::in_folder(home)?.twins.borrow().clone();
+    let all = joined(earlier, &own);
+    if all == own {
+        return Ok(());
+    }
+    let _locks = vet_format(home).and_then(|()| lock_all(data))?;
+    write_twins(&home.join(TWINS), &all)
+}
+
+fn read_twins(json: &[u8]) -> Twins {
+    serde_json::from_slice(json).unwrap_or_default()
+}
+
+/// A genesis and an owner have no checksum.
+fn is_sound(path: &Path, bytes: &[u8]) -> bool {
+    if path.ends_with(GENESIS) {
+        ValidatorSet::from_json(bytes).is_ok()
+    } else if path.ends_with("owner") {
+        let text = String::from_utf8_lossy(bytes);
+        matches!(Vec::from_iter(text.split([' ', '\n']))[..], [_, hash, chain, ""]
+            if hash.parse::<Digest>().is_ok() && chain.parse::<ChainName>().is_ok())
+    } else {
+        unsealed(bytes).is_some()
+    }
 }
 
 /// A gateway that runs has locked the folder of its epoch.
@@ -101,24 +159,19 @@ fn merge(paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
 fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
     let bytes = fs::read(from).map_err(at(from))?;
     if from.ends_with(TWINS) {
-        let read = |json: &[u8]| {
-            serde_json::from_slice::<BTreeMap<BlockId, BlockId>>(json).unwrap_or_default()
-        };
-        let mut twins = read(&bytes);
+        let mut twins = read_twins(&bytes);
         if to.exists() {
-            twins.extend(read(&fs::read(to).map_err(at(to))?));
+            twins = joined(twins, &read_twins(&fs::read(to).map_err(at(to))?));
         }
-        let text = serde_json::json!(twins).to_string();
-        return files::replace(to, text.as_bytes(), files::PRIVATE).map_err(at(to));
+        return write_twins(to, &twins);
     }
-    let is_sound = unsealed(&bytes).is_some();
     let is_wanted = match fs::read(to) {
-        _ if !is_sound && is_a_blocks_name(from) => {
+        _ if !is_sound(from, &bytes) && is_a_blocks_name(from) => {
             tracing::error!(path = %from.display(), "a damaged file of the backup is left out");
             false
         }
         Err(error) if error.kind() == NotFound => true,
-        own => unsealed(&own.map_err(at(to))?).is_none() && is_sound,
+        own => !is_sound(to, &own.map_err(at(to))?) && is_sound(from, &bytes),
     };
     if is_wanted {
         return files::replace(to, &bytes, files::PRIVATE).map_err(at(to));

@@ -27,7 +27,7 @@ impl Source {
         self.row.sent.count()
     }
 
-    fn is_for(&self, to: &ChainName) -> bool {
+    pub fn is_for(&self, to: &ChainName) -> bool {
         let rows = climb(self.row.leaf(to), self.index as usize, &self.path);
         let both = self.finality.header().mail.as_ref().zip(rows);
         both.is_some_and(|(mail, rows)| Mailbox::root_of(mail.time_ms, rows) == mail.mailbox)

@@ -36,7 +36,7 @@ impl Gateway {
         match self.fetch_and_keep(tip).await {
             Err(Problem { code: Code::Expired | Code::NoRecord, .. }) => {
                 let header = self.due_proof(tip).await?.header;
-                let mailbox = self.questions.client.mailbox(&header).await?;
+                let mailbox = self.mailbox_of(header.tip()).await?;
                 self.keep_block(tip, Vec::new(), mailbox).await;
                 Ok(())
             }

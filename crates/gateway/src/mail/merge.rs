@@ -1,10 +1,28 @@
-//! A backup's files of letters, where the data directory has sound ones of the same names.
+//! A backup's files of letters: whose they are, and what they have beyond those of the same names.
 
 use super::store::{Sent, read};
-use crate::disk::{DiskError, write_sealed};
+use crate::{
+    disk::{DiskError, write_sealed},
+    leftovers::entries,
+};
 use lattice_mail::Letter;
-use lattice_protocol::encode;
+use lattice_protocol::{ChainName, encode};
 use std::{cmp::Reverse, path::Path};
+
+/// Fails if the folder `mail` has a letter that `chain` has neither sent nor received.
+pub(crate) fn vet_letters(mail: &Path, chain: &ChainName) -> Result<(), DiskError> {
+    for path in entries(&mail.join("in"))? {
+        if read::<Letter>(&path)?.is_some_and(|it| !it.source.is_for(chain)) {
+            return Err(DiskError::ForeignLetter(path));
+        }
+    }
+    for path in entries(&mail.join("out"))? {
+        if read::<Sent>(&path)?.iter().flatten().any(|(_, it)| it.sender() != chain) {
+            return Err(DiskError::ForeignLetter(path));
+        }
+    }
+    Ok(())
+}
 
 /// Adds to the file `own` what only its `copy` has. It leaves any other kind of file alone.
 pub(crate) fn merge_letters(copy: &Path, own: &Path) -> Result<(), DiskError> {
@@ -19,7 +37,7 @@ pub(crate) fn merge_letters(copy: &Path, own: &Path) -> Result<(), DiskError> {
 }
 
 /// The letter that is here may have the newer proof, so only the other's further messages are added.
-fn add_received(mut letter: Letter, path: &Path) -> Result<(), DiskError> {
+pub(super) fn add_received(mut letter: Letter, path: &Path) -> Result<(), DiskError> {
     let age = |it: &Letter| (it.source.finality.epoch, it.source.sent());
     let mut path = path.to_owned();
     while let Some(own) = read::<Letter>(&path)? {

@@ -15,8 +15,9 @@ mod tally;
 mod trays;
 mod unproven;
 
-pub(super) use merge::merge_letters;
+pub(super) use merge::{merge_letters, vet_letters};
 pub(super) use posts::has_body_of;
+pub(super) use store::OFFERED;
 
 use super::{DiskError, Gateway, accept::DOUBT_TIME, ledger::Ledger};
 use axum::{
@@ -96,6 +97,8 @@ struct Held {
     /// The newest final block whose mailbox is kept, and that mailbox.
     number: u64,
     mailbox: Mailbox,
+    /// From backups that may be another chain's.
+    offered: Vec<Mailbox>,
     /// Recent blocks that are kept, whether or not they have letters.
     seen: BTreeSet<u64>,
     /// Blocks that may be final, whose envelopes wait for a proof.
@@ -288,8 +291,13 @@ impl Gateway {
         let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };
         let recent =
             self.office.mailboxes.lock().iter().find(|it| it.0 == root).map(|it| it.1.clone());
-        let kept =
-            || Some(self.office.held.borrow().mailbox.clone()).filter(|it| it.root() == root);
+        let kept = || {
+            let held = self.office.held.borrow();
+            std::iter::once(&held.mailbox)
+                .chain(&held.offered)
+                .find(|it| it.root() == root)
+                .cloned()
+        };
         let mailbox = match recent.or_else(kept) {
             Some(mailbox) => mailbox,
             None => match self.queued_mailbox(header.clone()).await {

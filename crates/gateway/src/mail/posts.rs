@@ -10,10 +10,9 @@ use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{Digest, Header, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
 
 /// Whether `bundle` is the block of `header`, prepared again.
-pub(crate) async fn has_body_of(header: &Header, bundle: Bytes) -> bool {
+pub(crate) fn has_body_of(header: &Header, bundle: &Bytes) -> bool {
     let Some(body) = header.mail.as_ref().map(|mail| mail.body) else { return false };
-    blocking(move || Opened::new(&bundle).is_ok_and(|opened| Mail::hash_of(&opened.body) == body))
-        .await
+    Opened::new(bundle).is_ok_and(|opened| Mail::hash_of(&opened.body) == body)
 }
 
 impl Gateway {

@@ -140,6 +140,7 @@ impl Gateway {
             return Ok(Made { bundle: body, ..Made::default() });
         };
         if child.parent != parent.id || mail.body != blocking(move || Mail::hash_of(&body)).await {
+            self.ledger.borrow().has_no_doomed_block()?;
             let BlockStatus { number, id, stage, .. } = child;
             return Err(Code::WrongParent
                 .because(format!("the chain's block {number} is another: {id}, now {stage}")));

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `mailboxes/NUMBER` | the number of the newest final block that was seen, and its mailbox |
 //! | `mailbox` | the same from version 2, until there is a newer one |
+//! | `offered/NUMBER` | the same from a backup that may be another chain's |
 //! | `in/SENDER.NUMBER` | a letter that begins with that message, until a final block has taken it |
 //! | `in/SENDER.anchor` | a later proof for that sender's letters |
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
@@ -11,7 +12,7 @@
 //! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
 //! | `tallies` | how far each sender's messages are counted |
 
-use super::{Held, tally::Tallies};
+use super::{Held, merge::add_received, tally::Tallies};
 use crate::disk::{Disk, DiskError, at, block_named, unsealed};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -23,6 +24,8 @@ use std::{
     io::ErrorKind::NotFound,
     path::{Path, PathBuf},
 };
+
+pub(crate) const OFFERED: &str = "offered";
 
 /// Each with its receiver.
 pub(super) type Sent = Vec<(ChainName, Letter)>;
@@ -81,6 +84,9 @@ impl Store {
             }
         }
         *self.mailboxes.lock() = Mailboxes { newest: held.number, files };
+        for path in self.list(disk, OFFERED)? {
+            held.offered.extend(read::<(u64, Mailbox)>(&path)?.map(|it| it.1));
+        }
         let mut letters = Vec::new();
         for path in self.list(disk, "in")? {
             letters.extend(read::<Letter>(&path)?);
@@ -91,8 +97,14 @@ impl Store {
             let pile = held.piles.entry(letter.sender().clone()).or_default();
             if letter.messages.is_empty() {
                 pile.anchor = Some(letter.into());
-            } else {
-                pile.add(&letter, 0, usize::MAX);
+            } else if let Some(part) = pile.add(&letter, 0, usize::MAX)
+                && part.numbers() != letter.numbers()
+            {
+                // Its file may go with the part that has that file's name.
+                add_received(
+                    (*part).clone(),
+                    &self.letter_path(part.sender(), part.numbers().min()),
+                )?;
             }
         }
         for path in self.list(disk, "out")? {

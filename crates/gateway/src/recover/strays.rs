@@ -10,13 +10,14 @@ use crate::{
     Gateway, Ledger,
     accept::{DOUBT_TIME, Post},
     carry::own_end,
+    twins::{Fate, behind_a_twin},
 };
-use lattice_client::{against_final, blocking};
+use lattice_client::{Undelivered, against_final, blocking};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Proof, SignedHeader};
+use lattice_protocol::{BlockId, SignedHeader};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -74,14 +75,22 @@ impl Gateway {
         let header = &status.header;
         if self.ledger.borrow().has_passed(header) {
             let number = header.number.min(self.ledger.borrow().final_number());
-            // In a later epoch the final block may be its parent's twin, so only its own number tells.
-            let tells = |proof: &Proof| proof.links.is_empty() || number == header.number;
-            let proof = self.due_proof(number).await.ok().filter(tells);
-            return Ok(match proof.and_then(|proof| against_final(header, proof)) {
-                Some(Ok(proof)) => BlockStatus::ruled(&proof),
-                Some(Err(why)) => own_end(header, &why),
-                None => status,
-            });
+            let proof = self.due_proof(number).await.ok();
+            let is_first_epoch = self.client.validator_set().epoch() == 1;
+            let why = match proof.and_then(|proof| against_final(header, proof)) {
+                None => return Ok(status),
+                Some(Ok(proof)) => return Ok(BlockStatus::ruled(&proof)),
+                Some(Err(why @ Undelivered::Refused(_))) => why,
+                Some(Err(why)) if number == header.number => why,
+                Some(Err(why)) => match self.fate(status.id).await {
+                    Ok(Some(Fate::Lost)) => Undelivered::Orphaned,
+                    // In a later epoch, its own twin follows without its team.
+                    Ok(Some(Fate::Twin(number))) if is_first_epoch => behind_a_twin(number),
+                    Ok(None) if is_first_epoch => why,
+                    _ => return Ok(status),
+                },
+            };
+            return Ok(own_end(header, &why));
         }
         let _turn = self.fetches.acquire().await;
         match timeout(PATIENCE, self.questions.client.bundle(status.id)).await {

@@ -9,7 +9,7 @@ use lattice_client::{
     Code,
     wire::{BlockStatus, NodeStatus, Stage},
 };
-use lattice_protocol::{BlockId, Digest, Head, Header, Tip};
+use lattice_protocol::{BlockId, Digest, Entry, Head, Header, Tip};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -220,21 +220,25 @@ async fn calls_losers_wrong(have_stages: bool) {
     for _ in 0..2 {
         line.push(draft(&validators, line[line.len() - 1].tip(), 8));
     }
-    let winner = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
-    validators.chain.lock().finalized = winner;
-    validators.chain.lock().included = winner;
-    validators.script(holding(line.clone(), u16::MAX, None));
+    let (winner, mut net) =
+        (draft(&validators, validators.chain.lock().included, 16), validators.net());
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(winner.header.body.clone())))]);
+    let ruled = net.approve(0);
+    let (proof, headers, usual) =
+        (net.proof(&ruled, 0), line.clone(), holding(line.clone(), u16::MAX, None));
+    validators.chain.lock().finalized = winner.tip();
+    validators.chain.lock().included = winner.tip();
+    validators.script(move |at, path| {
+        let header = || headers.iter().find(|it| path.contains(&it.id().to_string().as_str()));
+        match path {
+            [_, _, "final", "1"] => Some(Json(&proof).into_response()),
+            _ if have_stages => usual(at, path),
+            [.., "header"] => Some(Json(&header()?.header.body).into_response()),
+            _ => header().and(no(Code::Unavailable)),
+        }
+    });
     let gateway = validators.gateway().await;
-    if !have_stages {
-        let headers = line.clone();
-        validators.script(move |_, path| {
-            let header = headers.iter().find(|it| path.contains(&it.id().to_string().as_str()))?;
-            Some(match path.last() {
-                Some(&"header") => Json(&header.header.body).into_response(),
-                _ => no(Code::Unavailable)?,
-            })
-        });
-    }
     for loser in line {
         let (status, body) = gateway.patiently(&format!("parent={}", loser.id()), "next").await;
         assert_eq!((status, &body["code"]), (409, &json!("wrong-parent")), "{body}");

@@ -4,6 +4,7 @@ use crate::{
     archives::{expect_all_bundles, keep_only, three_blocks},
     stand_in::{Gateway, PRODUCER, Validators, is_look, no, until},
 };
+use axum::{Json, response::IntoResponse};
 use lattice_client::{Client, Code, Draft};
 use lattice_protocol::{BlockId, Entry, Header, Proof, SignedHeader, SigningKey};
 use lattice_relay::testing::chain;
@@ -113,4 +114,22 @@ async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
     let tip = async || gateway.get("/v1/chains/chain-0").await.1["final"]["number"].as_u64();
     until(async || tip().await.filter(|&number| number == 3)).await;
     assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
+}
+
+/// Bug 1526. Its deliveries hear of no end, so its own blocks are still alive.
+#[tokio::test]
+async fn a_repeat_on_a_queued_block_whose_twin_is_final_is_no_fork() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    let twins = twins_of(&validators, &own);
+    let proofs = twins.clone();
+    validators.script(move |_, path| match path {
+        [_, _, "final", at] => {
+            Some(Json(proofs.get(at.parse::<usize>().ok()? - 1)?).into_response())
+        }
+        _ => None,
+    });
+    validators.chain.lock().included = twins[2].header.tip();
+    validators.chain.lock().finalized = twins[2].header.tip();
+    let (_, body) = gateway.patiently(&format!("parent={}", own[1].ruling.block), "c").await;
+    assert_eq!(body["id"], json!(twins[2].ruling.block), "{body}");
 }

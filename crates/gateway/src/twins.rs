@@ -1,0 +1,151 @@
+//! Whether a block, or its ancestor, is final under another id.
+//!
+//! A team would pay twice on a false "it has lost". So every such answer to a post, a reader or a
+//! delivery asks here first, and an error claims nothing. A gateway that has lost its disk finds a
+//! twin only while that bundle and the old header are kept.
+
+use crate::{Gateway, grafts::if_known, questions::Care};
+use lattice_client::Undelivered;
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{BlockId, Header, Proof};
+use std::time::Duration;
+
+const TWIN_TIME: Duration = Duration::from_secs(2);
+
+/// Where a block stands to its chain's final tip.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    /// It is final, or descends from the tip.
+    Open,
+    /// It or its ancestor with this number is final under another id, so its bundle can still follow.
+    Twin(u64),
+    Lost,
+}
+
+pub(super) fn behind_a_twin(number: u64) -> Undelivered {
+    Undelivered::RefusedByTerms(format!("block {number} is final under another id"))
+}
+
+impl Gateway {
+    /// No ruling tells that of a block which was never included, but each header is verified by its id.
+    /// `None` if a header or the proof is gone.
+    pub(super) async fn fate(&self, mut id: BlockId) -> Result<Option<Fate>, Problem> {
+        let Some(tip) = self.ledger.borrow().finalized else { return Ok(None) };
+        while id != tip.id {
+            let Some(block) = self.any_status(id).await? else { return Ok(None) };
+            if block.stage.is_dead() || self.ledger.borrow().flawed.contains(&id) {
+                return Ok(Some(Fate::Lost));
+            }
+            if block.number <= tip.number {
+                let Some(winner) = unless_expired(self.due_proof(block.number).await)? else {
+                    return Ok(None);
+                };
+                return Ok(Some(match self.is_final_as(&block.header, &winner).await? {
+                    true if winner.ruling.block == id => Fate::Open,
+                    true => Fate::Twin(block.number),
+                    false => Fate::Lost,
+                }));
+            }
+            id = block.parent;
+        }
+        Ok(Some(Fate::Open))
+    }
+
+    /// The final twin of a block that another gateway, or a lost disk, has signed anew.
+    pub(super) async fn final_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
+        let search = self.find_twin(block);
+        if block.stage != Stage::Dropped {
+            return search.await;
+        }
+        // "Dropped" claims nothing, so it stands while the network cannot say more.
+        Ok(tokio::time::timeout(TWIN_TIME, search).await.ok().and_then(Result::ok).flatten())
+    }
+
+    async fn find_twin(&self, block: &BlockStatus) -> Result<Option<Proof>, Problem> {
+        let has_ended = matches!(block.stage, Stage::Expired | Stage::Dropped);
+        let may_have_one = block.chain == self.chain
+            && (has_ended || block.stage < Stage::Included)
+            && block.number > 0;
+        let (is_due, is_own) = {
+            let ledger = self.ledger.borrow();
+            (block.number <= ledger.final_number(), ledger.knows(block.id))
+        };
+        let proof = match (may_have_one, is_due, is_own) {
+            (true, true, _) => self.due_proof(block.number).await,
+            // The ledger may be behind, as it is just after a start.
+            (true, false, false) if has_ended || self.client.validator_set().epoch() > 1 => {
+                self.wait_for_proof(Care::Current, &self.chain, block.number, Duration::ZERO).await
+            }
+            _ => return Ok(None),
+        };
+        match unless_expired(proof)?.filter(|proof| proof.ruling.block != block.id) {
+            Some(proof) => Ok(self.is_final_as(&block.header, &proof).await?.then_some(proof)),
+            None => Ok(None),
+        }
+    }
+
+    /// Whether the final block of `winner` is `own` or its twin. The same bundle after another history is neither.
+    async fn is_final_as(&self, own: &Header, winner: &Proof) -> Result<bool, Problem> {
+        if *own == winner.header {
+            return Ok(true);
+        }
+        let turn = self.fetches.acquire().await;
+        let has_its_bundle = self.questions.client.is_twin(own, winner).await;
+        drop(turn);
+        if has_its_bundle == Ok(false) || !self.shares_parent(own, &winner.header).await? {
+            return Ok(false);
+        }
+        has_its_bundle.map_err(|error| {
+            if !error.is_lasting() {
+                return error.into();
+            }
+            let code = error.code().filter(|it| *it == Code::Expired).unwrap_or(Code::NoRecord);
+            let id = winner.ruling.block;
+            code.because(format!("the final block {id} may be its twin; its bundle is not kept"))
+        })
+    }
+
+    async fn shares_parent(&self, own: &Header, winner: &Header) -> Result<bool, Problem> {
+        if self.twin_of(own.parent) == winner.parent || own.parent == winner.parent {
+            return Ok(true);
+        }
+        let (has_its_start, known) =
+            (own.parent_head == winner.parent_head, self.ledger.borrow().status(own.parent));
+        let parent = if has_its_start { known } else { self.any_status(own.parent).await? };
+        Ok(match parent {
+            Some(parent) if parent.stage.is_dead() => false,
+            // With another number of validators, each step would fetch a bundle.
+            Some(parent) if own.chunk_root == winner.chunk_root => {
+                match unless_expired(self.due_proof(parent.number).await)? {
+                    Some(proof) => Box::pin(self.is_final_as(&parent.header, &proof)).await?,
+                    None => false,
+                }
+            }
+            _ => has_its_start,
+        })
+    }
+
+    /// Its stage may be old. Holders give a header even if too few validators can prove a stage.
+    async fn any_status(&self, id: BlockId) -> Result<Option<BlockStatus>, Problem> {
+        if let Some(own) = self.ledger.borrow().status(id) {
+            return Ok(Some(own));
+        }
+        if let Ok(status) = self.client.hasty().block(id).await {
+            return Ok(Some(status));
+        }
+        match self.client.hasty().held_header(id).await {
+            Ok(header) => Ok(Some(BlockStatus::new(&header, Stage::Received))),
+            Err(_) => if_known(self.client.block(id).await),
+        }
+    }
+}
+
+fn unless_expired(proof: Result<Proof, Problem>) -> Result<Option<Proof>, Problem> {
+    match proof {
+        Err(no) if matches!(no.code, Code::Expired | Code::NotFinal) => Ok(None),
+        proof => proof.map(Some),
+    }
+}
