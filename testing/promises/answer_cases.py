@@ -3,6 +3,7 @@
 import http.client
 import json
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -220,6 +221,31 @@ def idle_routes(net: Net) -> bool:
     return all(server.whole() for server in new)
 
 
+def doctor_under_faults(net: Net) -> bool:
+    """The doctor fails a disk that cannot be read or has stalled, and does not pass workers that hang (bug 1701)."""
+    begin(net)
+    own = net.v[0]
+
+    def fails(check: str) -> bool:
+        line = ["env", f"LD_PRELOAD={net.folder}/faults.so", f"FAULTS={own.home}/faults", net.program, "doctor", "--json"]
+        done = subprocess.run([*line, "--config", f"{own.home}/config.toml"], capture_output=True, timeout=100)
+        [found] = [it for it in json.loads(done.stdout)["findings"] if it["check"] == check]
+        print(found)
+        return bool(done.returncode == 1 and found["grade"] == "fail")
+
+    held = [not fails("disk")]
+    sleep(5)  # The validator keeps its verdict for so long.
+    own.signal_workers(signal.SIGSTOP)
+    held.append(fails("workers") or net.ask(own, "/v1/doctor/compiler", timeout=2)["status"] == 200)
+    own.signal_workers(signal.SIGCONT)
+    for how in ("reads_fail", "stalled"):
+        own.disk(how)
+        held.append(fails("disk"))
+    own.disk("sound")
+    print(held)
+    return all(held)
+
+
 def doctors_eyes(net: Net) -> bool:
     """The doctor judges the API as other machines see it, and the compiler as its validator does (bugs 240 and 1647)."""
     begin(net)
@@ -273,4 +299,4 @@ def hidden_quorum(net: Net) -> bool:
     return b"--force-block" not in bytes(said) and b"lattice status" in bytes(said)
 
 
-CASES = every_route, idle_routes, doctors_eyes, status_in_an_outage, hidden_quorum
+CASES = every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum

@@ -58,6 +58,16 @@ impl Network {
         &self,
         command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        self.run_quietly(async |client, output| {
+            telling_outages(client, command(client, output)).await
+        })
+    }
+
+    /// The same, for a command that may outlive the epoch, and so tells of outages by itself.
+    pub fn run_quietly(
+        &self,
+        command: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let client = Client::new(self.validator_set()?);
         tokio::runtime::Runtime::new()?.block_on(async {
             let (given, client) = (client.validator_set().epoch(), client.newest().await);
@@ -67,7 +77,7 @@ impl Network {
                      --save FILE` before the old ones retire"
                 );
             }
-            telling_outages(&client, command(&client, self.output())).await
+            command(&client, self.output()).await
         })
     }
 }

@@ -162,23 +162,42 @@ impl Client {
 
     /// The same for a caller that knows the closing.
     pub async fn successor_at(&self, hash: Digest, apis: &[String]) -> Result<Self, Error> {
-        let (pool, mut order) = (connections::pool_for(apis), apis.to_vec());
-        order.shuffle(&mut rand::rng());
-        let fetch = async |api: String| {
-            let genesis = self.next_genesis(&pool, apis, &api, "").await?;
-            (genesis.hash() == hash).then(|| ValidatorSet::new(genesis).ok())?
-        };
-        let mut answers = stream::iter(order).map(fetch).buffer_unordered(FORWARDERS);
-        while let Some(answer) = answers.next().await {
-            if let Some(validator_set) = answer {
-                return Ok(Self::new(validator_set));
+        if let Some(next) = self.next_from(&connections::pool_for(apis), apis, "", hash, apis).await
+        {
+            return Ok(self.after(next));
+        }
+        // All may have moved since they were endorsed. This epoch's validators follow them.
+        let own = self.at_known_locations().genesis().apis();
+        if let Some(next) = self.next_from(&self.0.reads, &own, "?later=true", hash, apis).await {
+            let next = self.after(next);
+            // The first round can only bring this epoch's word, which may be a liar's.
+            if next.learn_locations().await || next.learn_locations().await {
+                return Ok(self.after(next.at_known_locations()));
             }
         }
         let why = format!("no validator of the next epoch gives its genesis {hash} in this format");
         Err(Code::Unavailable.because(why).into())
     }
 
-    /// What `api`, one of the next epoch's `apis`, calls its genesis.
+    /// The next epoch with this hash and these `apis`, from any of the `sources`.
+    async fn next_from(
+        &self,
+        pool: &Carrier,
+        sources: &[String],
+        query: &str,
+        hash: Digest,
+        apis: &[String],
+    ) -> Option<Arc<ValidatorSet>> {
+        let mut order = sources.to_vec();
+        order.shuffle(&mut rand::rng());
+        let fetch = async |source: String| {
+            let genesis = self.next_genesis(pool, apis, &source, query).await?;
+            (genesis.hash() == hash).then(|| ValidatorSet::new(genesis).ok())?
+        };
+        stream::iter(order).map(fetch).buffer_unordered(FORWARDERS).filter_map(ready).next().await
+    }
+
+    /// What `api` calls the genesis of the next epoch, whose URLs are `apis`.
     async fn next_genesis(
         &self,
         pool: &Carrier,

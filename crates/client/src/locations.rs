@@ -6,7 +6,7 @@ use crate::{
     remote::{carry, parse, read},
     resolver::{Resolver, host_of, spelled_ip},
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::OptionFuture, stream};
 use lattice_names::Reach;
 use lattice_protocol::{Genesis, Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
 use reqwest::{Method, Url};
@@ -19,6 +19,9 @@ const MOST_BYTES: usize = MAX_VALIDATORS << 10;
 
 #[derive(Default)]
 pub(crate) struct Locations {
+    /// The epoch before, whose validators follow these moves for as long as they run.
+    forebear: Option<Client>,
+    are_ignored: bool,
     pub known: BTreeMap<ValidatorIndex, Location>,
     /// The same as they were signed, for passing on.
     signed: BTreeMap<ValidatorIndex, Signed<Location>>,
@@ -28,10 +31,24 @@ pub(crate) struct Locations {
 }
 
 impl Client {
+    /// A client that never looks for a validator anywhere but at its URL in the genesis.
+    pub fn unmoving(validator_set: Arc<ValidatorSet>) -> Self {
+        let client = Self::new(validator_set);
+        client.0.locations.lock().are_ignored = true;
+        client
+    }
+
+    /// A client of the `successor`, which also asks this epoch where its validators have moved.
+    pub fn after(&self, successor: Arc<ValidatorSet>) -> Self {
+        let (client, forebear) = (Self::new(successor), Self::new(self.at_known_locations()));
+        client.0.locations.lock().forebear = Some(forebear);
+        client
+    }
+
     /// A validator does not answer, and may have moved.
     pub(crate) fn look_for_movers(&self) {
-        let asked = &mut self.0.locations.lock().asked;
-        if asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN) {
+        let Locations { asked, are_ignored, .. } = &mut *self.0.locations.lock();
+        if !*are_ignored && asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN) {
             *asked = Some(Instant::now());
             let client = self.clone();
             tokio::spawn(async move { client.learn_locations().await });
@@ -41,7 +58,10 @@ impl Client {
     /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
     /// Returns whether any has answered.
     pub async fn learn_locations(&self) -> bool {
-        tokio::join!(self.learn_from(self, ""), self.learn_from_heir()).0
+        let forebear = self.0.locations.lock().forebear.clone();
+        let earlier =
+            OptionFuture::from(forebear.as_ref().map(|it| self.learn_from(it, "later=true&")));
+        tokio::join!(self.learn_from(self, ""), self.learn_from_heir(), earlier).0
     }
 
     pub(crate) async fn learn_from_heir(&self) {

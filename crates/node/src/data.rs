@@ -145,7 +145,7 @@ impl DataDir {
                 || [crate::moves::FILE, crate::moves::EARLIER_FILE, crate::retirement::COPIED]
                     .contains(&name)
                 || number_of_start(name).is_some()
-                || name == crate::api::MAILBOXES
+                || [crate::api::MAILBOXES, crate::moves::LATER_FILE].contains(&name)
         })
     }
 

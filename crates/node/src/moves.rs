@@ -2,31 +2,33 @@
 //!
 //! In time nobody may be where the genesis says. So a validator leaves the newest locations in its data
 //! directory, where its operator's commands find them, also while it is stopped. It does the same for the
-//! epoch before its own, and passes those on to clients.
+//! epochs before and after its own, and passes those on to clients.
 
 use crate::Config;
 use lattice_client::{Client, blocking};
 use lattice_files as files;
 use lattice_net::Links;
-use lattice_protocol::{Location, Signed, ValidatorSet};
+use lattice_protocol::{Genesis, PhaseInfo, Signed, ValidatorSet};
 use lattice_validator::Handle;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
     convert::Infallible,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 pub(crate) const FILE: &str = "locations.json";
 pub(crate) const EARLIER_FILE: &str = "earlier-locations.json";
-const EARLIER_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const LATER_FILE: &str = "later-locations.json";
+const PAUSE: Duration = Duration::from_secs(2);
 
-fn read(path: &Path) -> Vec<Signed<Location>> {
+fn read<T: DeserializeOwned + Default>(path: &Path) -> T {
     serde_json::from_slice(&std::fs::read(path).unwrap_or_default()).unwrap_or_default()
 }
 
-async fn write(path: PathBuf, all: Vec<Signed<Location>>) -> bool {
+async fn write(path: PathBuf, all: impl Serialize + Send + 'static) -> bool {
     blocking(move || files::replace(&path, &serde_json::to_vec(&all)?, files::PUBLIC)).await.is_ok()
 }
 
@@ -88,6 +90,58 @@ pub(crate) async fn follow_earlier(
         {
             written = all;
         }
-        tokio::time::sleep(EARLIER_PAUSE).await;
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// Finds the `heir` once the epoch `own` has closed, and keeps up with its moves. The closing names only the
+/// URLs that were endorsed, and a client of this epoch may come when nobody is there any more.
+pub(crate) async fn follow_later(
+    own: Arc<ValidatorSet>,
+    heir: Arc<OnceLock<Client>>,
+    data: Option<PathBuf>,
+    state: impl Fn() -> Option<Arc<lattice_relay::State>>,
+) {
+    let (path, mut written) = (data.map(|data| data.join(LATER_FILE)), None);
+    while let Some(state) = state() {
+        if heir.get().is_none()
+            && let Some(found) = find_heir(&own, &state, path.clone()).await
+        {
+            _ = heir.set(found);
+        }
+        drop(state);
+        if let Some(heir) = heir.get() {
+            heir.learn_locations().await;
+            let all = heir.locations();
+            if let Some(path) = path.clone().filter(|_| Some(&all) != written.as_ref())
+                && write(path, (heir.validator_set().genesis().clone(), all.clone())).await
+            {
+                written = Some(all);
+            }
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// A client of the next epoch, if `own` has closed. `kept` is the path of [`LATER_FILE`].
+pub(crate) async fn find_heir(
+    own: &Arc<ValidatorSet>,
+    state: &lattice_relay::State,
+    kept: Option<PathBuf>,
+) -> Option<Client> {
+    let hash = state.moved_to()?;
+    let PhaseInfo::Closed { apis, .. } = state.change_info(own).phase else { return None };
+    let own = Client::new(own.clone());
+    let (peers, moved) = (own.clone(), state.locations().values().cloned().collect());
+    let restore = move || {
+        peers.note_locations(moved);
+        let (genesis, moved) = read::<Option<(Genesis, _)>>(&kept?)?;
+        let heir = peers.after(ValidatorSet::new(genesis).ok().filter(|it| it.hash() == hash)?);
+        heir.note_locations(moved);
+        Some(heir)
+    };
+    match blocking(restore).await {
+        None => own.successor_at(hash, &apis).await.ok(),
+        restored => restored,
     }
 }

@@ -5,10 +5,10 @@
 //!
 //! One that was down when the others ended has no quorum to tell it the time. It asks the next epoch.
 
-use crate::{api::Heirlooms, data::DataDir, words::may_switch_off};
+use crate::{api::Heirlooms, data::DataDir, moves, words::may_switch_off};
 use lattice_client::{Client, blocking};
 use lattice_files as files;
-use lattice_protocol::{Digest, PhaseInfo};
+use lattice_protocol::Digest;
 use lattice_validator::Handle;
 use std::{
     path::{Path, PathBuf},
@@ -29,22 +29,19 @@ fn mark(data: &Path, genesis: Digest) -> PathBuf {
 }
 
 /// A client of the next epoch, if this one has closed and that one gives its genesis.
-async fn find_heir(validator: &Handle) -> Option<Client> {
-    let own = validator.validator_set();
-    let PhaseInfo::Closed { successor, apis, .. } = validator.state().change_info(own).phase else {
-        return None;
-    };
-    Client::new(own.clone()).successor_at(successor, &apis).await.ok()
+async fn find_heir(validator: &Handle, data: &Path) -> Option<Client> {
+    let kept = Some(data.join(moves::LATER_FILE));
+    moves::find_heir(validator.validator_set(), &validator.state(), kept).await
 }
 
 /// Returns once this validator has no quorum, and a third and one of the next epoch say that all which
 /// this one kept has had its life. Those who have a quorum go by their own relay chain, and end together.
-async fn wait_until_left_behind(validator: &Handle) {
+async fn wait_until_left_behind(validator: &Handle, data: &Path) {
     loop {
         let height = validator.state().height();
         sleep(linger(validator)).await;
         if validator.state().height() == height
-            && let Some(heir) = find_heir(validator).await
+            && let Some(heir) = find_heir(validator, data).await
             && heir.learn_locations().await
             && let ask = (|at| heir.get::<Option<Digest>>(at, "/v1/change/earlier"))
             && heir.agreed(heir.certain(), ask).await == Ok(None)
@@ -71,7 +68,7 @@ async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() ->
             return;
         }
         if heir.is_none() {
-            heir = find_heir(validator).await;
+            heir = find_heir(validator, data).await;
         }
         if let Some(heir) = &heir
             && heir.learn_locations().await
@@ -111,7 +108,7 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
     let json = tokio::select! {
         json = with_the_others => json,
         // It may have missed the last proofs, and a quorum of the next epoch has them all.
-        () = wait_until_left_behind(validator) => {
+        () = wait_until_left_behind(validator, data) => {
             Heirlooms::bequest(validator, data).await.unwrap_or_else(|| b"{}".into())
         }
     };

@@ -19,10 +19,11 @@ const UNFINISHED: &str = "lattice-founding-unfinished";
 
 /// Writes the genesis and `config` in `home`, and gives the configuration's path. It can be cut short
 /// anywhere and run again. A key that was founded before gets an empty directory, and starts fenced.
-/// `key` is the file that the operator had before.
+/// `key` is the file that the operator had before. One key can be in several files, so a second note, the
+/// `witness`, lies in the folder from which any of them can recover the validator's share.
 pub fn found_successor(
     home: &Path,
-    key: &Path,
+    (key, witness): (&Path, Option<&Path>),
     identity: &Identity,
     config: &Config,
 ) -> anyhow::Result<PathBuf> {
@@ -52,20 +53,35 @@ pub fn found_successor(
     files::make_folder(home)?;
     files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)?;
 
-    found_once(&key.with_added_extension(note), &directory, &data)?;
+    let is_witnessed = witness.is_some_and(Path::exists);
+    found_once(&key.with_added_extension(note), is_witnessed, &directory, &data)?;
+    if let Some(witness) = witness.filter(|_| !is_witnessed)
+        && let Err(error) = files::create(witness, b"\n", PUBLIC)
+    {
+        // The folder is not the operator's, and may be closed once the ceremony is over.
+        eprintln!(
+            "cannot create {}, so only the note beside the key counts: {error}",
+            witness.display()
+        );
+    }
     config.save(&path)?;
     _ = fs::remove_file(data.join(UNFINISHED));
     Ok(path)
 }
 
 /// The `note` names the one directory that was founded.
-fn found_once(note: &Path, directory: &DataDir, data: &Path) -> anyhow::Result<()> {
-    let name = format!("{}\n", data.canonicalize()?.display());
-    if !note.try_exists()? {
+fn found_once(
+    note: &Path,
+    is_witnessed: bool,
+    directory: &DataDir,
+    data: &Path,
+) -> anyhow::Result<()> {
+    let (name, is_noted) = (format!("{}\n", data.canonicalize()?.display()), note.try_exists()?);
+    if !is_noted && !is_witnessed {
         directory.clear_for(UNFINISHED)?;
         crate::process::found_in(directory, data)?;
         files::create(note, name.as_bytes(), PUBLIC)?;
-    } else if files::read_text(note)? != name || !data.join(UNFINISHED).exists() {
+    } else if !is_noted || files::read_text(note)? != name || !data.join(UNFINISHED).exists() {
         directory.clear_but(UNFINISHED)?;
         eprintln!("this key was founded before, so the validator starts fenced");
     }

@@ -178,7 +178,8 @@ impl Accept {
             threads: old_config.threads,
             ..self.sockets.config(&identity, self.data)?
         };
-        let path = lattice_node::found_successor(&self.home, &config.keys, &identity, &config)?;
+        let path =
+            lattice_node::found_successor(&self.home, (&config.keys, None), &identity, &config)?;
         let (me, hash, path) = (identity.me, identity.validator_set.hash(), path.display());
         println!("validator {me} of genesis {hash} is ready: lattice validator --config {path}");
         Ok(())

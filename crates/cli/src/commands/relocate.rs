@@ -5,7 +5,7 @@ use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
 use lattice_node::{Config, Identity, read_genesis};
-use lattice_protocol::{Change, Location, Signed};
+use lattice_protocol::{Change, Location, MAX_MOVES, Signed};
 use lattice_relay::Rejection;
 use std::{path::PathBuf, time::Duration};
 
@@ -62,6 +62,9 @@ fn is_followed(client: &Client, wish: &Location) -> bool {
 }
 
 /// Goes on, through any outage, until a third and one show the location.
+///
+/// An earlier command's move may still be on its way, with the next number. So a move to the present
+/// place uses that number up too, but leaves the last half of them for true moves.
 async fn file(
     client: &Client,
     identity: &Identity,
@@ -71,13 +74,15 @@ async fn file(
         let all: Vec<Signed<Location>> = client.get(at, "/v1/change/locations").await?;
         Ok(all.into_iter().map(|it| it.body).find(|it| it.validator == identity.me))
     };
+    let mut first = None;
     loop {
         if let Some(what) = wish.flaw() {
             bail!(Rejection::OutOfRange(what));
         }
         if let Ok(last) = client.agreed(client.certain(), ask).await {
             wish.number = last.as_ref().map_or(0, |last| last.number);
-            if last.as_ref() == Some(&wish) {
+            let has_risen = wish.number > *first.get_or_insert(wish.number);
+            if last.as_ref() == Some(&wish) && (has_risen || wish.number >= MAX_MOVES / 2) {
                 return Ok(wish);
             }
             wish.number += 1;

@@ -1,4 +1,7 @@
-use crate::{network::Network, output::waiting};
+use crate::{
+    network::{Network, telling_outages},
+    output::waiting,
+};
 use lattice_client::{Client, Code, Error, wire::BlockStatus};
 use lattice_protocol::{ChainName, Proof};
 use std::time::Duration;
@@ -21,22 +24,46 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.network.run(async |client, output| {
-        let newest = client.certain_chain(&args.chain).await?.finalized.number;
+    args.network.run_quietly(async |client, output| {
+        let (client, chain) = (&mut client.clone(), &args.chain);
+        let newest = across(client, chain, async |it| it.certain_chain(chain).await).await?;
+        let newest = newest.finalized.number;
         let after = args.after.unwrap_or(newest);
         if after < newest
-            && let Err(error) = client.final_block(&args.chain, after + 1).await
+            && let Err(error) = client.final_block(chain, after + 1).await
             && error.code() == Some(Code::Expired)
         {
             return Err(error.into());
         }
         for before in after..after.saturating_add(args.count.unwrap_or(u64::MAX)) {
             let what = || format!("waiting for block {}", before + 1);
-            let proof = waiting(what, next(client, &args.chain, before + 1)).await?;
-            output.block(&BlockStatus::ruled(&proof))?;
+            let proof = across(client, chain, async |it| next(it, chain, before + 1).await);
+            output.block(&BlockStatus::ruled(&waiting(what, proof).await?))?;
         }
         Ok(())
     })
+}
+
+/// Begins `read` again in each epoch at which the chain arrives.
+async fn across<T>(
+    client: &mut Client,
+    chain: &ChainName,
+    read: impl AsyncFn(&Client) -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        let answer = async {
+            match read(client).await {
+                Err(error) if error.code() == Some(Code::Moved) => std::future::pending().await,
+                answer => answer,
+            }
+        };
+        let arrival = async { client.wait_successor().await.wait_arrival(chain).await };
+        let crossing = tokio::select! {
+            answer = telling_outages(client, answer) => return answer,
+            crossing = arrival => crossing,
+        };
+        *client = crossing.client;
+    }
 }
 
 /// A watch whose output is not read, or whose machine sleeps, can fall behind what the network keeps.

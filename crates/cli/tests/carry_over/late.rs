@@ -41,3 +41,48 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_old_validators_may_lea
         site.run(&format!("new verify {NEW} --offences offences.json")).contains("validator 3")
     );
 }
+
+/// Bug 1550.
+#[test]
+#[ignore = "long"]
+fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4 --retention-ms 10000", &[]);
+    register(site);
+    let (api, chains) = (&site.apis("old/genesis.json")[0], ["busy", "idle"]);
+    for chain in chains {
+        site.run(&format!("old submit {OLD} --key team.key {chain} bundle"));
+    }
+    eventually("the proofs have expired", || {
+        (site.answer(&format!("{api}/v1/chains/idle/final/1")).0 == 410).then_some(())
+    });
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    use_free_ports(site);
+    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
+    let _validators = start_successor(site, 4);
+    site.apis("change/genesis.json")
+        .iter()
+        .for_each(|it| drop(site.answer(&format!("{it}/readyz"))));
+    let rules = format!("{}/chains/postman/postman.wat", crate::site::ROOT);
+    std::fs::copy(rules, site.path("postman.wat")).unwrap();
+    for chain in chains {
+        site.run(&format!("new chain upgrade {NEW} --key team.key {chain} postman.wat"));
+    }
+
+    let (body, (_gateway, url)) = ("S\x04busy\x02\0\0\0hi", site.gateway("new", NEW));
+    site.write("body", body);
+    site.run(&format!("new submit {NEW} --key team.key idle body --senders busy"));
+    assert_eq!(site.answer(&format!("{url}/v1/chains/busy/outbox/idle")).1, "");
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let post = |route: &str, body: &[u8]| {
+        let post = || http.post(format!("{url}/v1/chains/busy/{route}")).body(body.to_vec()).send();
+        let answer = eventually(route, || post().ok().filter(|it| it.status() != 503));
+        assert!(answer.status().is_success(), "{route}: {:?}", answer.text());
+        answer.bytes().unwrap()
+    };
+    let tip = site.json(&format!("{url}/v1/chains/busy"))["final"]["id"].take();
+    let parent = format!("parent={}", tip.as_str().unwrap());
+    let prepared = post(&format!("prepare?{parent}"), body.as_bytes());
+    post(&format!("blocks?{parent}&wait=final"), &prepared);
+    verify(site, &format!("{url}/v1/chains/busy/final/2?wait_ms=25000"));
+}

@@ -34,3 +34,25 @@ fn a_carry_over_leaves_no_order_of_an_owner_behind() {
     assert!(site.run(&acceptance("early", "new/0", 0)).contains("the owners of busy"));
     assert!(!site.run(&acceptance("change", "new/1", 1)).contains("the owners of"));
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the owners of busy")] // Open bug 1705.
+fn one_owners_orders_do_not_hold_up_the_signing() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    use_free_ports(site);
+    let keys = ["a", "b"].map(|name| site.run(&format!("old keygen {name}.key")));
+    let order = |at: usize| {
+        site.run(&format!("old chain producers {OLD} --key team.key busy {}", keys[at % 2]));
+    };
+    let signed = std::thread::scope(|scope| {
+        let sign = scope
+            .spawn(|| site.attempt(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}")));
+        (0..).take_while(|_| !sign.is_finished()).for_each(order);
+        sign.join().unwrap()
+    });
+    signed.unwrap();
+}

@@ -1,10 +1,29 @@
 //! Finding the mailbox with which a chain's next block begins.
 
-use crate::{Client, Code, Error, blocking};
+use crate::{Client, Code, Error, ProvenChain, blocking, past::is_absent, wire::Mailboxes};
 use lattice_mail::{Mailbox, Opened};
-use lattice_protocol::{Digest, Header, ValidatorIndex, decode};
+use lattice_protocol::{ChainName, Digest, Header, ValidatorIndex, decode};
 
 impl Client {
+    /// Makes `None` of what was not `found` about a chain's block, if that is final and surely has no
+    /// mailbox. A tip that was carried over from the first release may have no proof or header any more.
+    pub async fn unless_without_mail<T, E: Clone + Into<Error> + From<Error>>(
+        &self,
+        (chain, number): (&ChainName, u64),
+        found: Result<T, E>,
+    ) -> Result<Option<T>, E> {
+        let absent = match found {
+            Err(no) if no.clone().into().code().is_some_and(is_absent) => no,
+            found => return found.map(Some),
+        };
+        let ProvenChain { height, info } = self.current_chain(chain).await?;
+        let path = &format!("/v1/mailboxes?min_height={height}");
+        let is_listed = async |at| Ok(self.get::<Mailboxes>(at, path).await?.0.contains_key(chain));
+        let may_have =
+            number > info.finalized.number || self.agreed(self.certain(), is_listed).await?;
+        if may_have { Err(absent) } else { Ok(None) }
+    }
+
     /// The mailbox after a saved block. That of a chain's final tip outlasts its bundle.
     pub async fn mailbox(&self, header: &Header) -> Result<Mailbox, Error> {
         let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };

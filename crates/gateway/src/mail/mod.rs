@@ -283,11 +283,19 @@ impl Gateway {
         (header.id() == block.id).then_some(header).ok_or_else(crate::parents::leads_elsewhere)
     }
 
-    async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
+    /// `None` only for a block that has no mailbox.
+    async fn header_for_mail(&self, block: Tip) -> Result<Option<Header>, Problem> {
         if block.number == 0 {
-            return Ok(Mailbox::default());
+            return Ok(None);
         }
-        let header = self.header_of(block).await?;
+        let found = self.header_of(block).await;
+        self.client.unless_without_mail((&self.chain, block.number), found).await
+    }
+
+    async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
+        let Some(header) = self.header_for_mail(block).await? else {
+            return Ok(Mailbox::default());
+        };
         let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };
         let recent =
             self.office.mailboxes.lock().iter().find(|it| it.0 == root).map(|it| it.1.clone());

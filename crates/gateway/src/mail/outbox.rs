@@ -96,10 +96,13 @@ impl Outbox<'_> {
             return Ok(None);
         }
         gateway.prove_all().await?;
-        let (tip, _) = tokio::try_join!(gateway.due_proof(number), gateway.relay_time(0))?;
-        if tip.header.mail.is_none() {
-            return Ok(None);
-        }
+        let tip = async {
+            client
+                .unless_without_mail((&gateway.chain, number), gateway.due_proof(number).await)
+                .await
+        };
+        let (tip, _) = tokio::try_join!(tip, gateway.relay_time(0))?;
+        let Some(tip) = tip.filter(|it| it.header.mail.is_some()) else { return Ok(None) };
         // A post is answered before its block's letters are filed. Without them the letter is only shorter.
         _ = timeout(2 * PAUSE, gateway.keep_tip(number)).await;
         let mailbox = gateway.mailbox_of(tip.header.tip()).await?;

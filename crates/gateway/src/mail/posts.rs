@@ -35,7 +35,7 @@ impl Gateway {
             }
             return Ok(None);
         }
-        let before = if parent.number > 0 { self.header_of(parent).await?.mailbox() } else { None };
+        let before = self.header_for_mail(parent).await?.and_then(|it| it.mailbox());
         if before.is_none()
             && !Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?)
         {

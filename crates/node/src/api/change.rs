@@ -130,6 +130,15 @@ pub struct Linked {
     /// Answer 503 unless this validator has seen its predecessor close.
     #[serde(default)]
     linked: bool,
+    /// That of the next epoch, once this one has closed.
+    #[serde(default)]
+    later: bool,
+}
+
+impl Api {
+    fn heir(&self) -> Result<&lattice_client::Client, Problem> {
+        self.heir.get().ok_or_else(|| Code::Unavailable.because("it has found no next epoch"))
+    }
 }
 
 /// This validator's genesis without its chains' modules, which is all that a client needs.
@@ -137,13 +146,17 @@ pub struct Linked {
     responses((status = 200, description = "The genesis", body = Object)))]
 pub async fn genesis(
     State(api): State<Arc<Api>>,
-    Query(Linked { linked }): Query<Linked>,
+    Query(Linked { linked, later }): Query<Linked>,
 ) -> Result<Response, Problem> {
     if linked && !api.validator.validator_set().is_linked() {
         return Err(Code::Unavailable.because("the last epoch has not been seen to close"));
     }
-    let light = || api.validator.validator_set().genesis().without_records().to_json().into();
-    let json = send(&api.limits, api.clients_genesis.get_or_init(light).clone())?;
+    let (epoch, kept) = match later {
+        true => (api.heir()?.validator_set(), &api.heirs_genesis),
+        false => (api.validator.validator_set(), &api.clients_genesis),
+    };
+    let light = || epoch.genesis().without_records().to_json().into();
+    let json = send(&api.limits, kept.get_or_init(light).clone())?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 
@@ -174,6 +187,9 @@ pub struct KnownMoves {
     /// Those of the epoch before, as far as this validator has learned them.
     #[serde(default)]
     earlier: bool,
+    /// The same for the next epoch.
+    #[serde(default)]
+    later: bool,
 }
 
 /// The signed location of each validator that has moved.
@@ -181,10 +197,11 @@ pub struct KnownMoves {
     responses((status = 200, description = "By index", body = Vec<Object>)))]
 pub async fn locations(
     State(api): State<Arc<Api>>,
-    Query(KnownMoves { known, earlier }): Query<KnownMoves>,
+    Query(KnownMoves { known, earlier, later }): Query<KnownMoves>,
 ) -> Result<Json<Vec<Signed<Location>>>, Problem> {
     let all = match known {
         _ if earlier => api.predecessor.client.iter().flat_map(|old| old.locations()).collect(),
+        _ if later => api.heir()?.locations(),
         Some(_) => Vec::from_iter(api.validator.state().locations().values().cloned()),
         None => api.current_state(Hint::default()).await?.locations().values().cloned().collect(),
     };

@@ -1,7 +1,8 @@
 //! R15: whether clients could reach this epoch.
 //!
 //! Its relay chain shows only that the validators reach each other. A closing cannot be undone, so
-//! nobody passes the signal for it on before calling them as a client would.
+//! nobody passes the signal for it on before calling them as a client would. Clients follow moves, but
+//! the closing names only the URLs of the genesis, so an honest validator must still answer at one of those.
 
 use super::trials::Verdict;
 use futures::{StreamExt, stream};
@@ -12,6 +13,7 @@ const CALLED_AT_ONCE: usize = 32;
 
 pub struct Doors {
     peers: Client,
+    as_planned: Client,
     verdict: Verdict<bool>,
 }
 
@@ -22,18 +24,25 @@ pub async fn call(peers: &Client, at: ValidatorIndex) -> Result<(), String> {
 
 impl Doors {
     pub fn new(peers: Client) -> Self {
-        Self { peers, verdict: Verdict::default() }
+        let as_planned = Client::unmoving(peers.validator_set().clone());
+        Self { peers, as_planned, verdict: Verdict::default() }
     }
 
     /// Whether all validators answer at their public URLs, but for the absences that are allowed.
     pub async fn are_open(&self) -> bool {
-        self.verdict.by(Self::call_all(self.peers.clone())).await == Ok(true)
+        let (peers, as_planned) = (self.peers.clone(), self.as_planned.clone());
+        let (own, all) = (self.peers.validator_set(), self.peers.validator_set().thresholds());
+        let absences = own.opening().and_then(|it| it.awaited.as_ref()).map_or(0, |it| it.absences);
+        let absent = usize::from(absences).min(all.size() - all.quorum());
+        let elsewhere = all.size() - peers.certain();
+        let trial = async move {
+            Self::call_all(peers, absent).await && Self::call_all(as_planned, elsewhere).await
+        };
+        self.verdict.by(trial).await == Ok(true)
     }
 
-    async fn call_all(peers: Client) -> bool {
+    async fn call_all(peers: Client, allowed: usize) -> bool {
         let (peers, own, all) = (&peers, peers.validator_set(), peers.validator_set().thresholds());
-        let absences = own.opening().and_then(|it| it.awaited.as_ref()).map_or(0, |it| it.absences);
-        let allowed = usize::from(absences).min(all.size() - all.quorum());
         let call = |at| async move { call(peers, at).await.map_err(|why| (at, why)) };
         let mut calls = stream::iter(all.indices()).map(call).buffer_unordered(CALLED_AT_ONCE);
         let (mut open, mut shut) = (0, Vec::new());

@@ -70,6 +70,9 @@ struct Api {
     newest: tokio::sync::watch::Sender<Option<Arc<Finalized>>>,
     genesis: OnceLock<bytes::Bytes>,
     clients_genesis: OnceLock<bytes::Bytes>,
+    /// The next epoch, soon after this one has closed.
+    heir: Arc<OnceLock<lattice_client::Client>>,
+    heirs_genesis: OnceLock<bytes::Bytes>,
 }
 
 #[derive(OpenApi)]
@@ -137,7 +140,12 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         newest: Default::default(),
         genesis: Default::default(),
         clients_genesis: Default::default(),
+        heir: Default::default(),
+        heirs_genesis: Default::default(),
     });
+    let (weak, epoch) = (Arc::downgrade(&api), api.validator.validator_set().clone());
+    let state = move || Some(weak.upgrade()?.validator.state());
+    tokio::spawn(crate::moves::follow_later(epoch, api.heir.clone(), data.clone(), state.clone()));
     tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
     if let Some((old, peers)) = api.validator.validator_set().seats().and(old.zip(peers)) {
@@ -145,7 +153,6 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         let (api, old) = (Arc::downgrade(&api), old.apart());
         tokio::spawn(courier::run(api.clone(), old.clone(), peers.clone()));
         tokio::spawn(heirlooms::run(api.clone(), old.clone(), peers.clone(), data.clone()));
-        let state = move || Some(api.upgrade()?.validator.state());
         tokio::spawn(crate::moves::follow_earlier(old, peers, data, state));
     }
     let own = Router::new()

@@ -46,7 +46,7 @@ impl<T: Clone + Send + 'static> Verdict<T> {
 pub struct Trials {
     peers: OnceLock<Client>,
     calls: Vec<Verdict<Result<bool, Problem>>>,
-    compiler: Verdict<Option<String>>,
+    compiler: Verdict<Result<Option<String>, Problem>>,
 }
 
 impl Trials {
@@ -88,8 +88,10 @@ pub async fn reaches(
         content_type = "application/json")))]
 pub async fn compiler(State(api): State<Arc<Api>>) -> Result<Json<Option<String>>, Problem> {
     let trial = blocking(|| match Sandbox::own() {
-        Some(own) => crate::doctor::why_interpreted(&own).unwrap_or_else(Some),
-        None => Some("it has no workers".into()),
+        Some(own) => {
+            crate::doctor::why_interpreted(&own).map_err(|why| Code::Internal.because(why))
+        }
+        None => Ok(Some("it has no workers".into())),
     });
-    api.limits.waits.take(1)?.hold(api.trials.compiler.by(trial)).await?.map(Json)
+    api.limits.waits.take(1)?.hold(api.trials.compiler.by(trial)).await??.map(Json)
 }

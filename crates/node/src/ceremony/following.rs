@@ -30,20 +30,38 @@ pub struct Following {
     pub places: Vec<(String, String)>,
 }
 
-/// `place` with its port so many turns on. It is `host:port`, or a URL.
+/// The scheme, the authority and the path of a `place`, which is `host:port` or a URL.
+fn parts(place: &str) -> [&str; 3] {
+    let (scheme, rest) = place.split_at(place.find("://").map_or(0, |at| at + 3));
+    let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    [scheme, authority, path]
+}
+
+/// What two servers cannot share. A proxy tells paths apart, and schemes only by their default ports.
+fn claim(place: &str) -> String {
+    let [scheme, authority, path] = parts(place);
+    let has_port = authority.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
+    let port = match scheme {
+        _ if has_port => "",
+        "https://" => ":443",
+        _ => ":80",
+    };
+    format!("{}{port}{}", authority.to_ascii_lowercase(), path.trim_end_matches('/'))
+}
+
+/// `place` with its port so many turns on.
 fn shifted(place: &str, turn: u16) -> Option<String> {
     if turn == 0 {
         return Some(place.into());
     }
-    let start = place.find("://").map_or(0, |at| at + 3);
-    let (authority, path) =
-        place.split_at(place[start..].find('/').map_or(place.len(), |at| start + at));
+    let [scheme, authority, path] = parts(place);
     let (host, port) = authority.rsplit_once(':')?;
-    Some(format!("{host}:{}{path}", port.parse::<u16>().ok()?.checked_add(turn * PORT_STEP)?))
+    let port = port.parse::<u16>().ok()?.checked_add(turn * PORT_STEP)?;
+    Some(format!("{scheme}{host}:{port}{path}"))
 }
 
 fn turn_of(card: &str, in_use: &str) -> Option<u16> {
-    (0..TURNS).find(|&turn| shifted(card, turn).as_deref() == Some(in_use))
+    (0..TURNS).find(|&turn| shifted(card, turn).is_some_and(|it| claim(&it) == claim(in_use)))
 }
 
 /// The card's places, from the one whose turn comes after that `in_use`. A new place has the first turn.
@@ -57,7 +75,9 @@ impl Card {
     pub fn is_outdated(&self, first: &ValidatorSet, now: &ValidatorSet) -> bool {
         let names = |set: &ValidatorSet| {
             let member = set.member(set.index_of(&self.identity)?)?;
-            Some([turn_of(&self.address, &member.address), turn_of(&self.api, &member.api)])
+            let has_scheme = parts(&self.api)[0] == parts(&member.api)[0];
+            let api = turn_of(&self.api, &member.api).filter(|_| has_scheme);
+            Some([turn_of(&self.address, &member.address), api])
         };
         let mut both = names(first).into_iter().flatten().zip(names(now).into_iter().flatten());
         both.any(|(first, now)| first.is_some() && now.is_none())
@@ -94,12 +114,12 @@ impl Following {
         let running = earlier.iter().map(|it| it.genesis()).chain([old.genesis()]);
         let members = running.flat_map(|genesis| &genesis.validators);
         let mut taken =
-            BTreeSet::from_iter(members.flat_map(|it| [it.address.clone(), it.api.clone()]));
+            BTreeSet::from_iter(members.flat_map(|it| [claim(&it.address), claim(&it.api)]));
         let mut places = Vec::new();
         for (card, former) in cards.iter().zip(&formers) {
             let member = former.and_then(|index| old.member(index));
             let mut next = |place: &String, in_use| {
-                next_places(place, in_use).find(|next| taken.insert(next.clone())).with_context(|| {
+                next_places(place, in_use).find(|next| taken.insert(claim(next))).with_context(|| {
                     format!(
                         "epochs run side by side, and the card of {} has no free port in turn after \
                          {place:?}; wait until the oldest has retired, or have its owner print a \

@@ -7,11 +7,15 @@ use lattice_validator::Space;
 use std::{
     fs,
     io::{self, Write},
+    os::unix::fs::FileExt,
     path::Path,
+    sync::{Arc, mpsc},
+    thread,
     time::{Duration, Instant},
 };
 
 const SYNCS: usize = 30;
+const PATIENCE: Duration = Duration::from_secs(15);
 const MEASURED_FOR: Duration = Duration::from_secs(3);
 /// About one chunk of the largest bundle, at 600 validators.
 const RECORD_BYTES: usize = 32 << 10;
@@ -25,12 +29,36 @@ fn place(data: &Path) -> &Path {
     data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."))
 }
 
-pub fn sync_time(data: &Path, validator_set: &ValidatorSet) -> Finding {
+/// A call to a stalled disk may never return, so the measuring has a thread that can be left behind.
+pub fn examine(
+    data: &Path,
+    validator_set: &Arc<ValidatorSet>,
+    chains: Option<Vec<ChainInfo>>,
+) -> Vec<Finding> {
+    let ((found, results), own, set) = (mpsc::channel(), data.to_owned(), validator_set.clone());
+    thread::spawn(move || {
+        _ = found.send(sync_time(&own, &set));
+        _ = found.send(space(&own, &set, chains));
+    });
+    let mut findings = Vec::new();
+    loop {
+        match results.recv_timeout(PATIENCE) {
+            Ok(finding) => findings.push(finding),
+            Err(mpsc::RecvTimeoutError::Disconnected) => return findings,
+            Err(mpsc::RecvTimeoutError::Timeout) => break,
+        }
+    }
+    let found = format!("{} has not answered for {PATIENCE:?}", data.display());
+    findings.push(Finding::new("disk", Grade::Fail, found, "check the disk and the kernel's log"));
+    findings
+}
+
+fn sync_time(data: &Path, validator_set: &ValidatorSet) -> Finding {
     let advice = "keep `data` on a local SSD that nothing else keeps busy";
     let times = match time_syncs(place(data)) {
         Ok(times) => times,
         Err(error) => {
-            let found = format!("cannot write in {}: {error}", data.display());
+            let found = format!("cannot write in {} and read that back: {error}", data.display());
             return Finding::new("disk", Grade::Fail, found, "check the disk and its permissions");
         }
     };
@@ -60,11 +88,16 @@ fn time_syncs(folder: &Path) -> io::Result<Vec<Duration>> {
         file.sync_data()?;
         times.push(start.elapsed());
     }
-    Ok(times)
+    // The cache would hide a disk that takes writes and fails reads.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    let mut read = vec![0; RECORD_BYTES];
+    file.read_exact_at(&mut read, 0)?;
+    if read == record { Ok(times) } else { Err(io::Error::other("it gives other bytes")) }
 }
 
 /// `chains` is what the validator says is registered. Without it, the genesis's are counted.
-pub fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<ChainInfo>>) -> Finding {
+fn space(data: &Path, validator_set: &ValidatorSet, chains: Option<Vec<ChainInfo>>) -> Finding {
     let advice = "add room; a validator whose disk is nearly full refuses new chunks";
     let space = match crate::data::space(place(data)) {
         Ok(space) => space,

@@ -96,12 +96,10 @@ pub fn examine(config: &Config, rules_ms: u32) -> anyhow::Result<Vec<Finding>> {
     findings.push(runtime.block_on(peers::clock(&validator_set, &http)));
     findings.extend(runtime.block_on(votes::examine(&own, &validator_set, me, &local)));
     findings.extend(tcp::examine());
-    let fault = runtime.block_on(local.status(&own)).and_then(|it| it.validator?.workers_fault);
-    let trial = runtime.block_on(local.json(&own, "/v1/doctor/compiler"));
-    findings.extend(lattice_sandbox::Sandbox::own().map(|own| workers::examine(own, fault, trial)));
+    let word = runtime.block_on(workers::ask(&own, &local));
+    findings.extend(lattice_sandbox::Sandbox::own().map(|own| workers::examine(own, word)));
     // Last, so that the validator is not judged under the doctor's own load.
-    findings.push(disk::sync_time(&config.data, &validator_set));
-    findings.push(disk::space(&config.data, &validator_set, chains));
+    findings.extend(disk::examine(&config.data, &validator_set, chains));
     findings.extend(machine::examine(validator_set.params().machines, config));
     findings.push(cpu::examine(
         validator_set.thresholds(),

@@ -7,7 +7,11 @@ use lattice_node::{Config, Identity, read_genesis};
 use lattice_protocol::{
     Change, ChangeInfo, Endorsement, PhaseInfo, Proposal, Signed, SigningKey, ValidatorIndex,
 };
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{runtime::Runtime, time::sleep};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -23,7 +27,7 @@ impl Withdraw {
     pub fn run(self) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
         let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
-        let endorser = Endorser { me: identity.me, key: identity.keys.seed.identity() };
+        let endorser = Endorser::new(identity.me, identity.keys.seed.identity());
         let client = config.client(identity.validator_set);
         let withdrawing = telling_outages(&client, endorser.endorse(&client, None, 0));
         let phase = Runtime::new()?.block_on(waiting(|| "withdrawing".into(), withdrawing))?;
@@ -47,11 +51,16 @@ pub enum Phase {
 type Wish = (Option<Proposal>, u16);
 
 pub struct Endorser {
-    pub me: ValidatorIndex,
-    pub key: SigningKey,
+    me: ValidatorIndex,
+    key: SigningKey,
+    has_asked: AtomicBool,
 }
 
 impl Endorser {
+    pub fn new(me: ValidatorIndex, key: SigningKey) -> Self {
+        Self { me, key, has_asked: false.into() }
+    }
+
     /// Goes on, through any outage, until a third and one show the endorsement or the closing.
     pub async fn endorse(
         &self,
@@ -59,6 +68,7 @@ impl Endorser {
         proposal: Option<Proposal>,
         absences: u16,
     ) -> anyhow::Result<Phase> {
+        self.has_asked.store(true, Relaxed);
         self.send_until(client, (proposal, absences), |wish| wish == (proposal, absences)).await
     }
 
@@ -67,10 +77,12 @@ impl Endorser {
         self.send_until(client, (None, 0), |(proposal, _)| proposal != Some(own)).await
     }
 
+    /// An earlier command's message may still be on its way, with the next number. So this uses up
+    /// that number even if all is as wanted, unless the command gives up before it has asked for anything.
     async fn send_until(
         &self,
         client: &Client,
-        (proposal, absences): Wish,
+        wanted: Wish,
         is_done: impl Fn(Wish) -> bool,
     ) -> anyhow::Result<Phase> {
         let standing = |mut info: ChangeInfo| {
@@ -81,13 +93,17 @@ impl Endorser {
             };
             (phase, info.endorsements.pop())
         };
+        let mut first = None;
         loop {
             if let Ok((phase, last)) = client.change(Some(self.me), standing).await {
                 let wish = last.as_ref().map_or((None, 0), |it| (it.proposal, it.absences));
-                if phase == Phase::Closed || is_done(wish) {
+                let number = last.map_or(0, |it| it.number).saturating_add(1);
+                let has_risen = number > *first.get_or_insert(number);
+                let is_settled = has_risen || !self.has_asked.load(Relaxed);
+                if phase == Phase::Closed || is_settled && is_done(wish) {
                     return Ok(phase);
                 }
-                let number = last.map_or(0, |it| it.number).saturating_add(1);
+                let (proposal, absences) = if is_done(wish) { wish } else { wanted };
                 let body = Endorsement { validator: self.me, number, proposal, absences };
                 let signed = Signed::new(client.validator_set(), &self.key, body);
                 // It may be stale because its last sending has just taken effect.

@@ -21,15 +21,16 @@ use lattice_node::{
 };
 use lattice_protocol::{Digest, Seed, ValidatorSet};
 use std::{
-    fs,
+    fs, io,
     net::TcpListener,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
 
 const PAUSE: Duration = Duration::from_secs(1);
+const DYING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Join {
@@ -112,7 +113,7 @@ impl Join {
         let request = Arc::new(Request {
             program,
             has_endorsed: self.after_lapse,
-            endorser: endorser.map(|me| Endorser { me, key: endorsing }),
+            endorser: endorser.map(|me| Endorser::new(me, endorsing)),
             proposal: charter.genesis().proposal().context("the ceremony has made no charter")?,
             old: match &former {
                 Some(config) => config.client(old),
@@ -178,7 +179,7 @@ impl Join {
             }
         }
         let listeners = [config.listen, config.api].map(|address| {
-            TcpListener::bind(address).with_context(|| {
+            once_free(|| TcpListener::bind(address)).with_context(|| {
                 format!(
                     "the new validator cannot listen on {address}. If a validator of an earlier \
                      epoch has that port, leave it running, and plan again with another card"
@@ -287,10 +288,29 @@ impl Join {
         };
         let config = Config { data: data.unwrap_or(on_the_same_disk), ..config };
         _ = fs::remove_file(home.join(&config.genesis));
-        let path = lattice_node::found_successor(home, key, identity, &config)?;
-        let (me, hash, path) = (identity.me, identity.validator_set.hash(), path.display());
+        let (me, hash) = (identity.me, identity.validator_set.hash());
+        let witness = self.folder.join(format!("{}/founded-{me}-{hash}", self.plan));
+        let path = lattice_node::found_successor(home, (key, Some(&witness)), identity, &config)?;
+        let path = path.display();
         println!("validator {me} of genesis {hash} starts now, with the configuration {path}");
         Ok(())
+    }
+}
+
+fn is_taken(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::AddrInUse | io::ErrorKind::WouldBlock)
+}
+
+/// A run that was killed holds its lock and its ports until the system has ended all its threads.
+fn once_free<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match take() {
+            Err(error) if is_taken(&error) && began.elapsed() < DYING_TIME => {
+                std::thread::sleep(PAUSE / 50)
+            }
+            taken => return taken,
+        }
     }
 }
 
@@ -299,7 +319,7 @@ fn lock(home: &Path) -> anyhow::Result<fs::File> {
     let shown = home.display();
     files::make_folder(home).with_context(|| format!("cannot make {shown}"))?;
     let folder = fs::File::open(home)?;
-    let is_free = !matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock));
+    let is_free = !once_free(|| Ok(folder.try_lock()?)).is_err_and(|it| is_taken(&it));
     ensure!(is_free, "another `lattice change join` is using {shown}; stop it first");
     Ok(folder)
 }

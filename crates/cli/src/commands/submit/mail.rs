@@ -19,9 +19,13 @@ pub async fn prepare(
 ) -> anyhow::Result<Option<Prepared>> {
     let parent = info.included;
     let mailbox = async {
-        match parent.number {
-            0 => Ok(Mailbox::default()),
-            _ => client.mailbox(&client.header_of(parent.id).await?).await,
+        if parent.number == 0 {
+            return Ok(Mailbox::default());
+        }
+        let found = client.header_of(parent.id).await;
+        match client.unless_without_mail((&info.name, parent.number), found).await? {
+            Some(header) => client.mailbox(&header).await,
+            None => Ok(Mailbox::default()),
         }
     };
     let (rules, mailbox) =
@@ -67,7 +71,9 @@ async fn pile(
     first: u64,
     epochs: &RangeInclusive<u32>,
 ) -> Result<Pile, Error> {
-    let tip = client.final_block(&from.name, from.finalized.number).await?;
+    let tip = client.final_block(&from.name, from.finalized.number).await;
+    let tip = client.unless_without_mail((&from.name, from.finalized.number), tip).await?;
+    let Some(tip) = tip else { return Ok(Pile::default()) };
     let (mut pile, most_bytes) = (Pile::default(), to.limits.bundle_bytes as usize);
     let mut cursor = Cursor { block: None, message: first };
     while cursor.block != Some(tip.header.number) && pile.bytes() < most_bytes {

@@ -126,29 +126,60 @@ fn a_validator_rejoins_with_its_key_and_the_genesis_for_clients() {
     });
 }
 
-/// Bug 1142.
-#[test]
-#[ignore = "long"]
-fn an_offender_is_named_by_its_key_and_returns_only_with_a_pardon() {
-    let site = &Site::new();
-    let mut first = network(site, DAY_MS);
+fn offences(site: &Site, genesis: &str) -> serde_json::Value {
+    site.json(&format!("{}/v1/offences", site.apis(genesis)[0]))
+}
+
+/// A network whose validator 3 is disabled.
+fn with_an_offender(site: &Site, retention_ms: u64) -> Vec<crate::common::Running> {
+    let mut first = network(site, retention_ms);
     first.pop();
     let attack = json!({"from_ms": 0, "behaviours": ["false-dispute"]});
     site.write("orders", json!({"attack": attack, "allies": [3], "strikes": [], "clock": "clock"}));
     site.write("clock", 1);
     first.push(site.start("rogue", "new-rogue --orders orders --config 3/config.toml"));
-    let offences = |genesis| site.json(&format!("{}/v1/offences", site.apis(genesis)[0]));
     // An accusation counts only if it comes before its block is final.
     eventually("the accuser is disabled", || {
         submit(site);
-        offences("genesis.json").get(0).cloned()
+        offences(site, "genesis.json").get(0).cloned()
     });
+    first
+}
+
+#[test]
+#[ignore = "long"]
+fn evidence_outlasts_the_retirement_of_its_epoch_and_a_new_disk() {
+    let site = &Site::new();
+    let mut first = with_an_offender(site, 10_000);
+    let evidence = offences(site, "genesis.json")[0]["offence"].take();
+    newcomer(site, "4");
+    let mut second = change(site, 2, &["0", "1", "2", "4"]);
+    for old in &mut first[..3] {
+        assert!(eventually("it has retired", || old.0.try_wait().unwrap()).success());
+    }
+    drop(first);
+    second[0].terminate();
+    fs::remove_dir_all(Config::load(&site.path("0/2/config.toml")).unwrap().data).unwrap();
+    second[0] = site.start("wiped", "new validator --config 0/2/config.toml");
+    let kept = offences(site, "0/2/genesis.json");
+    assert_eq!(kept[0]["offence"], evidence);
+    site.write("offences.json", kept);
+    let said = site.run("new verify --genesis 0/2/genesis.json --offences offences.json");
+    assert!(said.contains("validator 3"), "{said}");
+}
+
+/// Bug 1142.
+#[test]
+#[ignore = "long"]
+fn an_offender_is_named_by_its_key_and_returns_only_with_a_pardon() {
+    let site = &Site::new();
+    let _first = with_an_offender(site, DAY_MS);
     newcomer(site, "4");
     let _second = change(site, 2, &["0", "1", "2", "4"]);
 
     let key = &site.read("genesis.json").unwrap()["validators"][3]["identity"];
     let (all, pardon) = (["0", "1", "2", "3", "4"], format!("--pardon {}", key.as_str().unwrap()));
-    site.write("offences.json", offences("0/2/genesis.json"));
+    site.write("offences.json", offences(site, "0/2/genesis.json"));
     let said = site.run("new verify --genesis 0/2/genesis.json --json --offences offences.json");
     let said: serde_json::Value = serde_json::from_str(&said).unwrap();
     let is_refused = site.attempt(&plan(3, &all, "")).is_err_and(|why| why.contains(&pardon));

@@ -3,6 +3,7 @@
 mod backups;
 mod earlier;
 mod failures;
+mod operators;
 mod retirement;
 mod team;
 
