@@ -220,10 +220,11 @@ fn a_fifth_validator_joins_a_lost_key_is_replaced_and_one_leaves_while_a_chain_g
     wait_until_settled(site, 2);
     expect_no_stale_answer(site, &team.first_id());
     site.refuses(&join(&plan, "0", 9, "--config 0/2/config.toml"), "and not your validator's");
-    site.refuses(&format!("{} --api 127.0.0.1:1", lines[0]), "change it there too");
+    site.refuses(&lines[0], "stop it first");
 
     // A home that is lost whole is founded no second time.
     second[4].terminate();
+    site.refuses(&format!("{} --api 127.0.0.1:1", lines[4]), "change it there too");
     fs::remove_dir_all(site.path("4/2")).unwrap();
     second[4] = site.start("second-4", &lines[4]);
     eventually("it is fenced", || {
