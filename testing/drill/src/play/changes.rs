@@ -105,8 +105,8 @@ async fn adopt(old: &Network, charter: Genesis, absences: u16) -> Result<Genesis
     }
 }
 
-/// Switches a closed epoch's validators off as soon as the documents allow.
-pub async fn retire(stage: &Stage) {
+/// Returns once the documents allow a closed epoch's validators to be switched off.
+pub async fn served_its_time(stage: &Stage) {
     let net = &stage.net;
     let may_retire = || {
         let info = net.ledger.lock().state().change_info(&net.validator_set);
@@ -115,12 +115,16 @@ pub async fn retire(stage: &Stage) {
     while stage.next.get().is_none() || !may_retire() {
         sleep(10 * TICK).await;
     }
+}
+
+/// Validators stay for at least a minute more, so one that ends before this has ended too early.
+pub async fn retire(stage: &Stage) {
+    let net = stage.net.clone();
     tracing::info!(
         "{:>4} s: epoch {} retires",
         stage.clock.now_ms() / 1000,
         net.validator_set.epoch()
     );
-    let net = net.clone();
     blocking(move || net.retire()).await;
 }
 

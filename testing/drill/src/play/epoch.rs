@@ -9,7 +9,12 @@ use crate::{
     record::{Cost, Load, RelayFacts, Testimony, View},
 };
 use lattice_protocol::ValidatorIndex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -47,23 +52,43 @@ pub async fn oversee(
     let (mut inspector, began_s) = (Inspector::new(&stage.net), stage.clock.now_ms() / 1000);
     let end = async { ended.wait_for(Option::is_some).await.map_or(None, |ended| *ended) };
     let play = async { tokio::join!(measure(&stage, meter), counters::count(&stage), end) };
-    let rest = async { tokio::join!(inspector.patrol(&stage.net), changes::retire(&stage)) };
+    let rest = async {
+        tokio::select! {
+            () = inspector.patrol(&stage.net) => {}
+            () = changes::served_its_time(&stage) => {}
+        }
+        // Afterwards nobody can give the ledger those blocks.
+        cover(&stage.net, highest(inspector.views())).await;
+        changes::retire(&stage).await;
+        std::future::pending::<Infallible>().await
+    };
     let ((mut costs, mut load), counted, ended_ms) = tokio::select! {
         played = play => played,
-        _ = rest => unreachable!("a patrol has no end"),
+        never = rest => match never {},
     };
     load.iter_mut().take(began_s as usize).for_each(|second| *second = Load::default());
     let counters = counters::sum(counted, &mut costs);
     let (views, checks) = inspector.close(&stage, ended_ms.unwrap_or_default()).await;
-    let log = log_covering(&stage.net, &views).await;
     let net = stage.net.clone();
+    cover(&net, highest(&views)).await;
+    let log = net.ledger.lock().facts(|chain| net.runs_chain(chain));
+    if !net.has_retired.load(Relaxed) {
+        jobs.spawn(async move {
+            changes::served_its_time(&stage).await;
+            changes::retire(&stage).await;
+        });
+    }
     let testimony = blocking(move || testimony(&net)).await;
     (Seen { log, views, checks, costs, counters, load, testimony }, jobs)
 }
 
-/// The relay chain, up to the highest relay block that any validator showed.
-async fn log_covering(net: &Network, views: &[View]) -> RelayFacts {
-    let highest = views.iter().flat_map(|view| &view.headers).map(|header| header.0).max();
+/// The highest relay block that any validator showed.
+fn highest<'a>(views: impl IntoIterator<Item = &'a View>) -> Option<u64> {
+    views.into_iter().flat_map(|view| &view.headers).map(|header| header.0).max()
+}
+
+/// Waits until the ledger has reached that height.
+async fn cover(net: &Network, highest: Option<u64>) {
     let caught_up = async {
         while Some(net.ledger.lock().state().height()) < highest {
             sleep(TICK).await;
@@ -71,7 +96,6 @@ async fn log_covering(net: &Network, views: &[View]) -> RelayFacts {
     };
     // If it never does, the audit finds headers that are not the relay chain's.
     let _ = timeout(Duration::from_secs(60), caught_up).await;
-    net.ledger.lock().facts(|chain| net.runs_chain(chain))
 }
 
 impl Seen {

@@ -26,6 +26,10 @@ impl Inspector {
         Self(net.honest().map(|v| Subject { view: view(v), ..Subject::default() }).collect())
     }
 
+    pub fn views(&self) -> impl Iterator<Item = &View> {
+        self.0.iter().map(|subject| &subject.view)
+    }
+
     /// Visits the validators in turn, for ever, and slowly enough to cost them next to nothing.
     pub async fn patrol(&mut self, net: &Network) {
         let gap = Duration::from_secs(3) / self.0.len().clamp(1, 150) as u32;
