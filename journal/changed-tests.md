@@ -650,3 +650,9 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 | The case `mail_answers` | The same body in another envelope must get its first block, and 409 only with another head (bug 1524). |
 | The cases `damaged_mail` and `overlaid_mailbox` | They wait for the mailbox's file, since `whole` is gone (bug 1411). |
 | The case `crossings` and the act `crowds` | They have their first forms again (bugs 1400 and 1401). |
+
+## With bug 1013, in the judge of the acts
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| The rule `errors` | It forbade 500 at a sound gateway, and allowed 503. So it demanded bug 1013's wrong answer, and `zeros`, `write_offs`, `lost_losers` and `long_lost` failed after that fix. | For the repeat of a final block it now forbids 429 and 503 at all times, and allows 500 only in an outage or just after one. Every other request is judged as before. Two tamperings show both. |

@@ -58,9 +58,8 @@ fn ci_plays_every_behaviour_on_real_processes() {
     }
 }
 
-/// They take hours, but a plan of that kind found bug 810.
+/// A plan of that kind found bug 810.
 #[test]
-#[should_panic(expected = "CI plays no act")] // Open bug 49.
 fn ci_plays_the_long_plans_of_faults() {
     let steps = include_str!("../../../../.ci/run");
     assert!(steps.contains("testing/promises/check.py"), "CI plays no act");
