@@ -20,6 +20,9 @@ crossed into the next epoch went back to the last one's first addresses.
 `ceremony plan --follows` reads only a genesis file. With a stale one it made a plan in silence, which named dead addresses for the old validators. It now fails unless one answers.
 With a file that `change status --save` had written, four validators that had all moved completed a change, and their gateway followed.
 
-What remains: a gateway or a command without `--config` that starts after all have moved needs a newer genesis file, and so may a validator with an empty disk.
+A gateway forgot the moves at each restart. It now keeps them in its file `locations`. The case `restart_after_moves` failed before.
+
+What remains: a gateway on an empty disk or a command without `--config` that starts after all have moved needs a newer genesis file, and so may a validator with an empty disk.
+Nothing answers at any address that it has, so no program could do better. The same holds for the genesis of a retired epoch.
 
 The test is `an_operators_commands_find_the_network_after_all_have_moved_and_others_say_that_they_cannot`. It does not run `join`, or cross an epoch.

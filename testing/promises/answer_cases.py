@@ -19,6 +19,7 @@ from fixes import move_api
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
 from net import HERE, Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
+from read_cases import move
 
 NOT_NOW = (0, 429, 503)
 STRANGER = "2" * 64
@@ -85,11 +86,17 @@ def make_table(net: Net) -> tuple[Table, Any]:
         "get /v1/chains": [Probe("/v1/chains", own)],
         "get /v1/chains/{name}": of_chain(""),
         "get /v1/chains/{name}/rules": of_chain("/rules", "module"),
-        "get /v1/chains/{name}/final/{number}": [*of_chain("/final/1"), Probe("/v1/chains/bank/final/2", "not-final", 404)],
+        "get /v1/chains/{name}/final/{number}": [
+            *of_chain("/final/1"),
+            Probe("/v1/chains/bank/final/2", "not-final", 404),
+        ],
         "get /v1/chains/{name}/events": of_chain("/events"),
         "get /v1/chains/{name}/history": of_chain("/history"),
         "get /v1/chains/{name}/proof": of_chain(f"/proof?nonce={STRANGER}"),
-        "get /v1/chains/{name}/voucher": [Probe("/v1/chains/bank/voucher", '"chain":"'), Probe("/v1/chains/nobody/voucher", "null")],
+        "get /v1/chains/{name}/voucher": [
+            Probe("/v1/chains/bank/voucher", '"chain":"'),
+            Probe("/v1/chains/nobody/voucher", "null"),
+        ],
         "get /v1/chains/{name}/held": [Probe("/v1/chains/bank/held?after=1", "[]")],
         "get /v1/chains/{name}/inbox": [Probe("/v1/chains/shop/inbox?wait_ms=15000", '"waiting":1')],
         "get /v1/chains/{name}/outbox/{to}": [Probe("/v1/chains/bank/outbox/shop?after=0", "payment")],
@@ -130,7 +137,8 @@ class Examiner:
     def probes(self, server: Server) -> list[Probe]:
         """A gateway's own routes are for its own chain."""
         shared, own = self.routes[0], self.routes[bool(server.chain)]
-        return [it for route in own for it in self.table[route] if route in shared or it.path.split("/")[3] == server.chain]
+        rows = [(route, probe) for route in own for probe in self.table[route]]
+        return [it for route, it in rows if route in shared or it.path.split("/")[3] == server.chain]
 
     def examine(self, state: str, servers: list[Server], meanwhile: Callable[[], object] = lambda: None) -> None:
         """Asks everything again and again, until `meanwhile` has ended and each server has given each answer."""
@@ -210,14 +218,23 @@ def idle_routes(net: Net) -> bool:
     until("the old epoch has retired", lambda: not any(it.process for it in old), 200)
     examiner.on_new_disks("on new disks once the old epoch is gone", [new[0], *net.gateways])
 
+    # Bug 1501. Its peers' APIs are out of reach, and the mesh is sound.
+    sound = (genesis := new[0].home / "genesis.json").read_text()
+    genesis.write_text(sound.replace(":1950", ":1700"))
+    new[0].lose("inherited.json")
+    new[0].start()
+    until("it is ready", lambda: Probe("/readyz").is_answered(net, new[0]))
+    assert not new[0].whole(60), "chunks_missing is 0 without the proof"
+    genesis.write_text(sound)
+
     # What nobody has must be denied in the end, though each validator asks the others first.
     each(Server.kill, new)
     for server in new:
         shutil.rmtree(server.data / "mailboxes")
-        (server.data / "inherited.json").unlink()
+        (server.data / "inherited.json").unlink(missing_ok=True)
     each(Server.start, new)
-    for path in ("/v1/chains/bank/final/1", examiner.table["get /v1/mailboxes/{root}"][0].path):
-        until(f"{path} is denied", lambda: all(Probe(path, status=410).is_answered(net, it) for it in new))
+    paths = "/v1/chains/bank/final/1", examiner.table["get /v1/mailboxes/{root}"][0].path
+    until("both are denied", lambda: all(Probe(path, status=410).is_answered(net, it) for it in new for path in paths))
     return all(server.whole() for server in new)
 
 
@@ -227,7 +244,8 @@ def doctor_under_faults(net: Net) -> bool:
     own = net.v[0]
 
     def fails(check: str) -> bool:
-        line = ["env", f"LD_PRELOAD={net.folder}/faults.so", f"FAULTS={own.home}/faults", net.program, "doctor", "--json"]
+        line = ["env", f"LD_PRELOAD={net.folder}/faults.so", f"FAULTS={own.home}/faults"]
+        line += [net.program, "doctor", "--json"]
         done = subprocess.run([*line, "--config", f"{own.home}/config.toml"], capture_output=True, timeout=100)
         [found] = [it for it in json.loads(done.stdout)["findings"] if it["check"] == check]
         print(found)
@@ -247,7 +265,7 @@ def doctor_under_faults(net: Net) -> bool:
 
 
 def doctors_eyes(net: Net) -> bool:
-    """The doctor judges the API as other machines see it, and the compiler as its validator does (bugs 240 and 1647)."""
+    """The doctor judges the API as others see it, and the compiler as its validator does (bugs 240 and 1647)."""
     begin(net)
     own, others = net.v[0], net.v[1:]
 
@@ -261,7 +279,8 @@ def doctors_eyes(net: Net) -> bool:
     def hide_from(blind: list[Server]) -> Any:
         for server in net.v:
             port = 17000 if server in blind else own.port
-            (server.home / "genesis.json").write_text(Path(net.genesis).read_text().replace(f':{own.port}"', f':{port}"'))
+            genesis = Path(net.genesis).read_text().replace(f':{own.port}"', f':{port}"')
+            (server.home / "genesis.json").write_text(genesis)
         each(Server.kill, net.v)
         bring_back(net.v)
         return grade("api")
@@ -274,7 +293,7 @@ def doctors_eyes(net: Net) -> bool:
 
 
 def status_in_an_outage(net: Net) -> bool:
-    """`lattice status` gives the age as of its answer, and does not wait for a quorum that is not there (bug 1641)."""
+    """`lattice status` gives the age as of its answer, and does not wait for a lost quorum (bug 1641)."""
     begin(net)
     for strike in (Server.pause, Server.kill):
         each(strike, net.v[:2])
@@ -299,4 +318,50 @@ def hidden_quorum(net: Net) -> bool:
     return b"--force-block" not in bytes(said) and b"lattice status" in bytes(said)
 
 
-CASES = every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum
+def outlasts_a_change(net: Net, later: list[tuple[str, bytes]]) -> bool:
+    """The receiver has a message, and sleeps through the sender's next block, its loss and a change of validators."""
+    begin(net, 10)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    bank.make(sending([("shop", b"kept")]))
+    until("it is on the receiver's disk", (shop.gateway.data / "mail/in/bank.0").exists)
+    shop.gateway.kill()
+    outlast(net, bank.make(sending(later)))
+    bank.gateway.wipe()
+    new = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 4], 2)
+    until("it is inherited", lambda: all(map(mailboxes, new.values())))
+    sleep(12)  # The old epoch's proofs count for the retention at most.
+    bring_back([shop.gateway])
+    sleep(10)
+    return bool(shop.peer("bank")["ready"] == 1 and shop.make(b"", "take=bank:1"))
+
+
+def anchor_in_a_mailbox(net: Net) -> bool:
+    """An idle sender's mailbox gives an old message a new proof (P113; bug 1528)."""
+    return outlasts_a_change(net, [])
+
+
+def message_before_a_lost_one(net: Net) -> bool:
+    """The same although a later message is lost (P113; bug 1528)."""
+    return outlasts_a_change(net, [("shop", b"lost")])
+
+
+def restart_after_moves(net: Net) -> bool:
+    """Once every validator has moved, a restarted gateway finds them, as does repair (P118; bugs 761 and 1502)."""
+    begin(net)
+    gateway, block = (bank := Chain(net, "bank", "")).gateway, bank.make(b"")
+    for server in net.v:
+        move(net, server)
+        assert server.whole()
+        sleep(4)
+    gateway.kill()
+    gateway.start()
+    assert gateway.whole(30)
+    outlast(net, block)
+    net.v[0].damage("delete", "mailboxes/*")
+    return bool(until("the mailbox is back", lambda: mailboxes(net.v[0]), 30) == mailboxes(net.v[1]))
+
+
+CASES = (
+    *(every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum),
+    *(anchor_in_a_mailbox, message_before_a_lost_one, restart_after_moves),
+)

@@ -39,7 +39,7 @@ pub(super) type Twins = BTreeMap<BlockId, BlockId>;
 
 /// A gateway's place among the epochs.
 pub(super) struct Epoch {
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// From the ids that blocks had in earlier epochs to those that they have here.
     pub twins: watch::Sender<Twins>,
     /// From twins that are not queued yet to the ids under which an earlier epoch holds them.

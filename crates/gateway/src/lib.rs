@@ -18,6 +18,7 @@ mod ledger;
 mod leftovers;
 mod mail;
 mod metrics;
+mod moves;
 mod parents;
 mod proofs;
 mod questions;
@@ -206,6 +207,7 @@ async fn open(
     let (network, name, data) = (validator_set.clone(), chain.clone(), folder.clone());
     let (mut disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     disk.archive = archive;
+    moves::recall(&client, &folder).await;
     let epoch = crossing::Epoch::in_folder(&folder)?;
     let ledger =
         Ledger::resume(found, validator_set.params()).with_loose_blocks(&epoch.twins.borrow());
@@ -242,6 +244,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.probe_disk() => match never {},
         never = gateway.fill_archive() => match never {},
         never = gateway.mend_archive() => match never {},
+        never = gateway.remember_moves() => match never {},
         never = gateway.log_outages() => match never {},
         never = gateway.log_bars() => match never {},
         error = gateway.watch_folder() => error,

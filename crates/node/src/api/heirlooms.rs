@@ -12,7 +12,7 @@ use lattice_protocol::{ChainName, Digest, Proof, Tip, ValidatorIndex, ValidatorS
 use lattice_relay::{ProvenOffence, State};
 use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
@@ -22,10 +22,12 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const FILE: &str = "inherited.json";
 const PAUSE: Duration = Duration::from_secs(1);
+/// Peers that lack something may yet get it, so their denial stands only for this long.
+const DENIAL_LIFE: Duration = Duration::from_secs(30);
 /// Tips are fetched after this share of the retention. By then most chains have a newer one.
 const IDLE_SHARE: u64 = 48;
 
@@ -54,11 +56,24 @@ impl Kept {
 }
 
 #[derive(Default)]
+struct Parts {
+    tips: BTreeSet<ChainName>,
+    offences: bool,
+}
+
+impl Parts {
+    fn of(kept: &Kept) -> Self {
+        Self { tips: kept.tips.keys().cloned().collect(), offences: kept.offences.is_some() }
+    }
+}
+
+#[derive(Default)]
 pub struct Heirlooms {
     kept: Mutex<Kept>,
     are_safe: AtomicBool,
-    /// The chains whose tips' proofs neither the old epoch nor a quorum of this one can give.
-    lost: Mutex<BTreeSet<ChainName>>,
+    on_disk: Mutex<Parts>,
+    /// What a quorum of this epoch lack too.
+    lost: Mutex<Parts>,
 }
 
 impl Heirlooms {
@@ -68,7 +83,17 @@ impl Heirlooms {
     }
 
     pub fn is_lost(&self, name: &ChainName) -> bool {
-        self.lost.lock().contains(name)
+        self.lost.lock().tips.contains(name)
+    }
+
+    /// How many parts this disk lacks, and another of this epoch may have.
+    pub fn missing(&self, own: &ValidatorSet, state: &State) -> u64 {
+        let (here, lost) = (self.on_disk.lock(), self.lost.lock());
+        let lacks = |(name, _): &(_, _)| !here.tips.contains(*name) && !lost.tips.contains(*name);
+        let tips =
+            if are_tips_due(own, state) { idle_tips(state).filter(lacks).count() } else { 0 };
+        let has_an_estate = own.seats().is_some() && state.settled_age_ms().is_some();
+        tips as u64 + u64::from(has_an_estate && !here.offences && !lost.offences)
     }
 
     pub fn tip_proof(&self, is_it: impl Fn(&Proof) -> bool) -> Option<Proof> {
@@ -76,9 +101,14 @@ impl Heirlooms {
     }
 
     /// All the evidence from earlier epochs. Its indices are those of each proof's epoch.
-    pub fn offences(&self, validator_set: &ValidatorSet) -> Result<Vec<ProvenOffence>, Problem> {
+    pub fn offences(
+        &self,
+        validator_set: &ValidatorSet,
+        is_for_a_copy: bool,
+    ) -> Result<Vec<ProvenOffence>, Problem> {
         if validator_set.seats().is_some() {
-            let lacking = || Code::Unavailable.because("the last epoch's evidence is not here yet");
+            let code = if is_for_a_copy { Code::NoRecord } else { Code::Unavailable };
+            let lacking = || code.because("the last epoch's evidence is not here yet");
             return self.kept.lock().offences.clone().ok_or_else(lacking);
         }
         let carried = validator_set.opening().into_iter().flat_map(|opening| &opening.disabled);
@@ -90,7 +120,7 @@ impl Heirlooms {
     pub async fn bequest(validator: &Handle, data: &Path) -> Option<Vec<u8>> {
         let (own, state) = (validator.validator_set(), validator.state());
         let mut kept = Kept::read(Some(data.join(FILE)), own.clone()).await;
-        let carried = || Self::default().offences(own).unwrap_or_default();
+        let carried = || Self::default().offences(own, false).unwrap_or_default();
         let offences = own_offences(validator, &state).await.ok()?;
         kept.offences.get_or_insert_with(carried).extend(offences);
         for (name, number) in
@@ -132,6 +162,19 @@ pub fn idle_tips(state: &State) -> impl Iterator<Item = (&ChainName, &Tip)> {
     })
 }
 
+fn are_tips_due(own: &ValidatorSet, state: &State) -> bool {
+    let awaited = own.opening().and_then(|it| it.awaited.as_ref());
+    awaited.is_some_and(|it| state.settled_age_ms() >= Some(it.retention_ms / IDLE_SHARE))
+}
+
+async fn is_evidence_lost(peers: &Client) -> bool {
+    let ask = async |at| match peers.get::<IgnoredAny>(at, "/v1/offences?copy=true").await {
+        Err(no) if no.code() == Some(Code::NoRecord) => Ok(()),
+        _ => Err(Code::Unavailable.because("it may have the evidence").into()),
+    };
+    peers.agreed(peers.validator_set().thresholds().quorum(), ask).await.is_ok()
+}
+
 /// A liar can leave evidence out, so a third and one must name the same offenders.
 async fn fetch_offences(source: &Client, own: &Arc<ValidatorSet>) -> Option<Vec<ProvenOffence>> {
     let list = async |at| {
@@ -161,14 +204,13 @@ async fn gather(
     denied: &mut BTreeSet<ChainName>,
 ) -> Option<BTreeSet<ChainName>> {
     let (own, state) = (api.validator.validator_set(), api.validator.state());
-    let age_ms = state.settled_age_ms()?;
+    state.settled_age_ms()?;
     if kept.offences.is_none() {
         kept.offences = fetch_offences(source, own).await;
     }
-    let theirs = own.opening().and_then(|it| it.awaited.as_ref()).map_or(0, |it| it.retention_ms);
     let idle = BTreeMap::from_iter(idle_tips(&state).map(|(name, it)| (name.clone(), it.number)));
     kept.tips.retain(|name, _| idle.contains_key(name));
-    for (name, &number) in idle.iter().filter(|_| age_ms >= theirs / IDLE_SHARE) {
+    for (name, &number) in idle.iter().filter(|_| are_tips_due(own, &state)) {
         if kept.tips.contains_key(name) {
             continue;
         }
@@ -191,9 +233,14 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBu
     let (path, own) = (data.map(|data| data.join(FILE)), peers.validator_set().clone());
     let (mut kept, mut pause) = (Kept::read(path.clone(), own).await, PAUSE);
     let mut written = serde_json::to_vec(&kept).ok();
-    let (mut nowhere, mut not_with_peers) = Default::default();
+    let (mut nowhere, mut not_with_peers) = (BTreeSet::new(), BTreeSet::new());
+    let mut asked = Instant::now();
     while let Some(api) = api.upgrade() {
         *api.predecessor.heirlooms.kept.lock() = kept.clone();
+        let asks_all = asked.elapsed() >= DENIAL_LIFE;
+        if asks_all {
+            (asked, not_with_peers) = (Instant::now(), BTreeSet::new());
+        }
         // The old epoch stays until a quorum has it all, so it is asked also when it is overdue.
         let (mut first, mut second) = ((&old, &mut nowhere), (&peers, &mut not_with_peers));
         if api.predecessor.has_retired() {
@@ -204,7 +251,12 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBu
             lacking = gather(&api, second.0, &mut kept, second.1).await;
         }
         *api.predecessor.heirlooms.kept.lock() = kept.clone();
-        api.predecessor.heirlooms.lost.lock().clone_from(&not_with_peers);
+        let heirlooms = &api.predecessor.heirlooms;
+        heirlooms.lost.lock().tips.clone_from(&not_with_peers);
+        if asks_all && kept.offences.is_none() {
+            let is_lost = is_evidence_lost(&peers).await;
+            heirlooms.lost.lock().offences = is_lost;
+        }
         let json = serde_json::to_vec(&kept).ok();
         if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {
             match blocking(move || files::replace(&path, &new, files::PUBLIC)).await {
@@ -212,18 +264,26 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBu
                 Err(error) => tracing::warn!(%error, "cannot write {FILE}"),
             }
         }
-        if let Some(lacking) = lacking.filter(|_| path.is_none() || json == written) {
-            api.predecessor
-                .heirlooms
-                .are_safe
-                .store(lacking.is_subset(&nowhere), Ordering::Relaxed);
+        let is_written = path.is_none() || json == written;
+        if is_written {
+            *heirlooms.on_disk.lock() = Parts::of(&kept);
+        }
+        if let Some(lacking) = lacking.filter(|_| is_written) {
+            heirlooms.are_safe.store(lacking.is_subset(&nowhere), Ordering::Relaxed);
             if lacking.is_empty() {
                 return;
             }
         }
+        let missing = heirlooms.missing(peers.validator_set(), &api.validator.state());
+        if missing > 0 && asks_all {
+            tracing::warn!(
+                missing,
+                "no validator's API gives the earlier epochs' proofs or evidence"
+            );
+        }
         // A proof that had expired before a carry-over is nowhere.
         if api.predecessor.has_retired() {
-            pause = (pause * 2).min(3600 * PAUSE);
+            pause = (pause * 2).min(if missing > 0 { DENIAL_LIFE } else { 3600 * PAUSE });
         }
         drop(api);
         sleep(pause).await;

@@ -283,6 +283,11 @@ pub async fn run(api: Weak<Api>) {
         if let Some(state) = api.state().ok().filter(|state| state.is_settled()) {
             let tips = tips(&state);
             let (due, has_spent) = api.idle_mailboxes.follow(&tips, keeper.idle);
+            if !due.is_empty() {
+                let (peers, moves) =
+                    (keeper.peers.clone(), state.locations().values().cloned().collect());
+                blocking(move || peers.note_locations(moves)).await;
+            }
             let tend = |root| keeper.tend(&api, root, tips[&root]);
             stream::iter(due).for_each_concurrent(AT_ONCE, tend).await;
             if has_spent {
@@ -299,7 +304,7 @@ pub async fn run(api: Weak<Api>) {
 pub struct Purpose {
     /// For a validator that seeks its own copy. A 410 then says only that this one has none yet.
     #[serde(default)]
-    copy: bool,
+    pub copy: bool,
 }
 
 /// The mailbox of an idle chain's newest final block, by the root in that block's header.

@@ -1,6 +1,6 @@
 //! Reads that only validators answer: for people, the explorer and audits.
 
-use super::{Api, problems, reads::chain_info};
+use super::{Api, idle_mailboxes::Purpose, problems, reads::chain_info};
 use axum::{
     Json,
     extract::State,
@@ -173,15 +173,16 @@ pub struct ProvenOffence {
 }
 
 /// The evidence against each disabled validator: all of it, or 503.
-#[utoipa::path(get, path = "/v1/offences", params(Hint),
+#[utoipa::path(get, path = "/v1/offences", params(Hint, Purpose),
     responses((status = 200, description = "Oldest first", body = Vec<ProvenOffence>)))]
 pub async fn offences(
     State(api): State<Arc<Api>>,
+    Query(Purpose { copy }): Query<Purpose>,
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
     let (state, permit) = (api.current_state(hint).await?, api.limits.streams.take(1)?);
     let own = permit.hold(super::heirlooms::own_offences(&api.validator, &state)).await?;
-    let mut all = api.predecessor.heirlooms.offences(api.validator.validator_set())?;
+    let mut all = api.predecessor.heirlooms.offences(api.validator.validator_set(), copy)?;
     all.extend(own.map_err(problems::missing)?);
     large(&api, json(&all))
 }

@@ -1,0 +1,35 @@
+//! Remembering where validators have moved. A restart may else find nobody where the genesis says.
+
+use crate::{Gateway, disk::unsealed};
+use lattice_client::{Client, blocking};
+use lattice_protocol::{decode, encode};
+use std::{convert::Infallible, path::Path, time::Duration};
+
+const FILE: &str = "locations";
+const PAUSE: Duration = Duration::from_secs(1);
+/// A gateway may not call a mover for long, and by then all others may have moved too.
+const ROUNDS_BETWEEN_ASKS: u32 = 10;
+
+/// They are signed, so a damaged or a foreign file is as good as none.
+pub(super) async fn recall(client: &Client, folder: &Path) {
+    let (client, path) = (client.clone(), folder.join(FILE));
+    let read = move || decode(unsealed(&std::fs::read(path).ok()?)?).ok();
+    blocking(move || client.note_locations(read().unwrap_or_default())).await;
+}
+
+impl Gateway {
+    pub(super) async fn remember_moves(&self) -> Infallible {
+        let mut written = Vec::new();
+        loop {
+            for _ in 0..ROUNDS_BETWEEN_ASKS {
+                tokio::time::sleep(PAUSE).await;
+                let all = self.client.locations();
+                let (path, bytes) = (self.epoch.folder.join(FILE), encode(&all));
+                if all != written && self.on_disk(move |it| it.write(&path, &bytes)).await.is_ok() {
+                    written = all;
+                }
+            }
+            self.client.learn_locations().await;
+        }
+    }
+}
