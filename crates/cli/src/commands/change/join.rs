@@ -103,6 +103,10 @@ impl Join {
         let home = self.home.clone().unwrap_or_else(|| files::folder_of(&key).join(name));
         let is_member = plan.index_of(&seed.identity().public()).is_some();
         ensure!(is_member || self.key.is_none(), Error::NotInPlan);
+        if is_member && home.join("config.toml").exists() {
+            // Before the lock, or its refusal would have a validator stopped in vain.
+            self.load(&home.join("config.toml"))?;
+        }
         let _alone = is_member.then(|| lock(&home)).transpose()?;
         let charter = match is_member {
             true => self.attend(&plan, (&seed, passphrase.as_deref()), &home, absences)?,
@@ -147,6 +151,16 @@ impl Join {
         served
     }
 
+    fn load(&self, path: &Path) -> anyhow::Result<Config> {
+        let config = Config::load_with(path, |_| None)?;
+        ensure!(
+            self.after_lapse || self.sockets.agree_with(&config)?,
+            "{} has another `listen`, `api` or `[tls]` than you gave; change it there too",
+            path.display()
+        );
+        Ok(config)
+    }
+
     /// The new validator's configuration, once its ports are seen to be free.
     fn configure(
         &self,
@@ -155,20 +169,11 @@ impl Join {
         former: Option<Config>,
     ) -> anyhow::Result<Config> {
         let (path, lapsed) = (home.join("config.toml"), home.join(LAPSED));
-        let load = |path: &Path| {
-            let config = Config::load_with(path, |_| None)?;
-            ensure!(
-                self.after_lapse || self.sockets.agree_with(&config)?,
-                "{} has another `listen`, `api` or `[tls]` than you gave; change it there too",
-                path.display()
-            );
-            Ok(config)
-        };
         let mut config;
         if path.exists() {
-            config = load(&path)?;
+            config = self.load(&path)?;
         } else if lapsed.exists() {
-            load(&lapsed)?;
+            self.load(&lapsed)?;
             config = Config::as_spelled(&lapsed)?;
             config.genesis = "genesis.json".into();
         } else {
