@@ -28,12 +28,46 @@ Less waste ends more blocks, but it took `shorter-workers-lax` over the 60 s fro
 We take the cause to be that a vote which is put off looks like a lost chunk, so backers repeat the chunks and the producer uploads to more of them. A holder would have to say "later", which changes the wire.
 
 **No rule of the validators can cure the second harm.** A liar can accept any block as soon as it is offered. So either the producer must offer less, or a liar's word must not start the clock.
-The producer's rule gained most, but it was left out. As tried, it stops a chain that is 4 s behind from having two blocks on their way, so a fast chain might never catch up.
+The producer's rule gained most, but it was left out at first. As tried, it stops a chain that is 4 s behind from having two blocks on their way, so a fast chain might never catch up.
 Holding a child back after four refusals, with the holders' rule, gave 100 s in `first-burst-lax`.
 
 **The review's `short-links` with lax backers is outside the promise:** nine liars and seven dead are more than a third of 28. It repeated, with 81 s.
 
-**The tests** are in `sim/late_scenarios`. `saved_blocks_end_within_a_minute_although_a_third_ignore_the_pace` must pass.
-`accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace` is expected to fail.
+## The producer asks for room
+
+A trace showed two ways to a long wait. Liars took several queued blocks at once, which then waited for each other. And one liar took a chain's next block as soon as its parent was saved, and was too busy to spread it for a minute.
+A round of all sixty chains takes 35 s there, so no chain may have two accepted blocks.
+
+So the producer now has two rules. Neither changes the wire: `step=ask` is in the API of 17f47d9e.
+
+- A child is held while its parent has had no certificate for 4 s since a backer *took* it. The parent's age does not count, so a chain that is behind can catch up. [Convoys](bug-1680-a-fast-chain-never-catches-up.md) do the rest.
+- Behind an ancestor that is 5 s old and not final, a block is shown to the group and its spares, and given to none while most are busy (`client/src/deliver/room.rs`).
+
+The cells are as above, on a2351c27. Every row but the first has the first rule.
+
+| | `first-burst-lax` | `shorter-links-lax` | `shorter-workers-lax` | `first-burst`, no liar |
+|---|---|---|---|---|
+| before | 86, 31, 260 | 91, 60, 158 | 57, 17, 367 | 37, 27, 288 |
+| no questions | | 58, 36, 163 | | |
+| it stays while six of ten are busy, for up to 30 s | 65, 27, 250 | 40, 27, 162 | 48, 24, 366 | |
+| seven of ten | 54, 26, 254 | 45, 32, 170 | | |
+| over half of the group and spares, until its parent is final | 49, 25, 254 | | | |
+| over three fifths | 59.9, 27, 239 | 49, 31, 163 | 34, 17, 363 | 39, 26, 270 |
+| the same, and for 30 s after that | 42, 30, 273 | | | |
+
+The last row lets the backers' rests work. But liars have over three fifths of one group in 270, and could then hold each block of a healthy network for 30 s.
+So **as it landed,** those 30 s need `faulty` + 1 busy backers, or sixteen, which liars have in one group of 40,000. Over half was not kept, since liars have that in one group of 27.
+
+**The cost.** Behind a slow ancestor, a convoy takes one more round trip and up to twenty small requests, and a second if many backers are silent. The gate's figures moved by under 1%.
+In one group of 270, liars can hold a chain to one convoy at a time. If blocks also take over 6 s to become final, it falls behind until its groups change.
+
+**Holders that say "later" were not built.** They would stop two liars from saving a block, but that block would already be accepted, and so would wait longer still.
+
+**What is left.** With a lax third in a large network, a third of the groups have too few honest members to hold a block, and only one in seven has sixteen. No large network was played.
+A lower threshold gives liars the same power over a healthy chain, since the producer sees the same answers. A hostile producer asks nobody ([bug 50](bug-50-documents.md)).
+
+**The tests** are in `sim/late_scenarios`. `saved_blocks_end_within_a_minute_although_a_third_ignore_the_pace` and
+`accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace` must pass. `client/tests/deliveries/room.rs` has the real client.
+`a_block_stays_while_all_honest_backers_are_busy_although_half_of_its_group_are_lax`, in `client/src/deliver/tests/holding.rs`, is expected to fail.
 
 On real processes, `scenarios/attacks/lax-backers.toml` passed once on five cores, with a longest wait of 13.5 s. It is too mild to show the bug.

@@ -23,6 +23,6 @@ The second row also has [the changes to workers](one-run.md#smaller-changes), wh
 **Whole, on 22 threads of a busy Xeon,** [it failed twice](hand-over-scenarios.md). The longest wait was 102 s on 1cc2ade6 and 116 s on 754a8bc6, and from acceptance 88 and 76 s.
 Relay blocks were up to 13 and 10 s apart. Every dispute ended.
 
-**The test.** Only `lattice drill scenarios/dispute-flood.toml` shows it. That needs 32 cores, and CI does not play it.
+**The test.** `lattice drill scenarios/dispute-flood.toml` needs 32 cores, and CI does not play it. `a_flood_of_disputes_keeps_its_limit_on_a_crowded_host`, in `sim/shortages`, is a copy with 61 validators, and is expected to fail.
 
 **Who found it.** [The drills after the last fixes](../experiments/final-runs/README.md).

@@ -9,6 +9,13 @@ Only its own chain waits, and its try is not free. Other chains' checks go first
 a backer without its compiled code declines them, and they could lapse if half of the honest validators lacked it.
 
 **A split, while validators are silent.** If s validators are silent, and between `faulty` − s + 1 and `faulty` honest ones finish the block within twice its time, then neither two thirds call it late, nor do `faulty` + 1 have a verdict.
-The others finish it in overtime. That is soon, unless the block is many times slower on some machines than on others. A lower threshold would narrow this gap, and let liars with a few slow validators suspend an honest chain: see [the choice](lapses.md#how-many-must-call-a-block-late). No test shows this case.
+The others finish it in overtime. That is soon, unless the block is many times slower on some machines than on others. A lower threshold would narrow this gap, and let liars with a few slow validators suspend an honest chain: see [the choice](lapses.md#how-many-must-call-a-block-late).
+`a_block_that_fewer_can_finish_ends_in_time_too`, in `sim/costly_neighbours/lapses`, shows this case and is expected to fail.
+
+**An attempt that failed.** In [this patch](../experiments/lax-backers/seconding.patch), a validator that has a verdict and is not overloaded also calls the block late, once `faulty` + 1 have done so for 15 s.
+The split block then lapsed in time, with one or three quick validators of ten. But so did an honest block on slow machines, in `nor_do_they_if_its_checks_take_most_of_a_minute`. So it was left out: the bug delays only the chain that overran.
+
+No rule on the relay chain's record can have both. In the split, `faulty` + 1 call the block late, `faulty` have a verdict, and `faulty` say nothing.
+An honest block has the same record if the callers are the liars and one validator that mismeasures, and the silent ones are honest and slow.
 
 **What would close it.** A chain could lose its place by a plain rule on age, such as 45 s without approval while other chains' blocks are final. We did not find one that liars cannot turn against a heavy honest chain.

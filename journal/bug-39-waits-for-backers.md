@@ -1,6 +1,6 @@
 # Bug 39: a chain's waits for its backers added up
 
-**Fixed in part.** Liars now delay a queue by a few steps, and not each of its blocks, unless even the honest backers need over 4 s for two of them in a row.
+**Fixed in part.** Liars now delay a queue by a few steps, and not each of its blocks, unless even the honest backers need over 4 s for two large ones in a row.
 
 **How it showed.** Three liars were the first of a chain's group. They took 16 blocks, sent heartbeats and did nothing. The last block waited 72 s, where one alone took 5.5 s.
 
@@ -33,7 +33,10 @@ takes itself for congested only after two slow tries in a row, and tries again o
 `one_slow_block_does_not_leave_the_rest_of_its_queue_to_liars`, `outages_cost_a_queue_among_liars_only_their_own_length_wherever_they_fall` and `a_queue_that_took_itself_for_congested_tries_again` failed before.
 It costs a congested queue ten copies of at most one more block at first, and of one block in every 48 s. The table above was not measured again, but `sim/late_scenarios` keeps its limits.
 
-**What is left.** If even the honest backers need over 4 s for two blocks in a row, liars can delay the next ones by 48 s in all.
+**The fourth fix.** Ten copies of up to 300 kB take a thin link 2 s, and backers that lack CPU say that they are busy. So a slow try of such a block no longer counts as congestion, unless seven backers were busy.
+`no_run_of_slow_blocks_leaves_a_queue_of_small_ones_to_liars` tests it. It costs a slow queue of small blocks up to ten runs of each.
+
+**What is left.** If even the honest backers need over 4 s for two larger blocks in a row, liars can delay the next ones by 48 s in all.
 `two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars`, in `client/src/deliver/tests.rs`, shows that and is expected to fail.
 Until it asks everybody again, the producer sees the same in that case as in a congested network, as the liars can copy its pace. So a rule that spares a congested queue after some number of slow tries
 leaves a queue to liars after as many slow blocks. A shorter pause only trades one harm for the other.

@@ -25,3 +25,5 @@ We did not measure each fix alone. The suspected rest of 60 s by a new backer's 
 It may only be starved, or may block on a lock. Its audit then reports forks that are only blocks which it has not read.
 
 The test is back in the landing check, unchanged, where its cores are its own.
+
+`accepted_blocks_end_within_a_minute_across_two_changes_on_a_starved_host`, in `sim/shortages`, is expected to fail. Accepted blocks wait 93 s there, and 16 s without the changes.

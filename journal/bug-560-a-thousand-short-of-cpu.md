@@ -8,4 +8,4 @@ Packets took most of the CPU, and disputes called more checkers than they needed
 **Those runs had only 55 s of the scenario's 120.** The machines still finish about 40 blocks a second where 50 are due. So the wait grows while the load lasts.
 **The whole scenario broke the 60 s,** in its one run, on slower machines: the median was 64 s, and 81 of 5,920 blocks were not yet final at its end.
 
-No test shows the bug. The simulator charges nothing for packets. [A hundred validators](../experiments/shared-packets/hundred.toml) with `--cores 0.6` do wait 63 s there, but that takes four CPU-minutes and is a plain want of cores for checks.
+`validators_with_under_a_core_each_keep_up_under_attack`, in `sim/shortages`, shows the growing wait among sixteen, and is expected to fail. Its cores go to checks, so it does not show the cost of packets. The simulator charges nothing for packets. [A hundred validators](../experiments/shared-packets/hundred.toml) with `--cores 0.6` do wait 63 s there, but that takes four CPU-minutes and is a plain want of cores for checks.

@@ -1,6 +1,6 @@
 # Bug 745: On hosts that are short of CPU, stalling leaders cost more
 
-**Open.** It was found by reading and by a model, and has no test.
+**Open.** It was found by reading and by a model. `leaders_that_withhold_do_not_lengthen_it_on_a_starved_host_either`, in `policy/src/deadline.rs`, is expected to fail.
 
 A starved validator lengthens its deadline at the second time-out, since [bug 560](bug-560-a-thousand-short-of-cpu.md). Stalling leaders then cost more: in the model,
 ten honest views had a p99 of 42 s, against 26 s with no hurry at all.

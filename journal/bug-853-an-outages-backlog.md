@@ -37,7 +37,11 @@ Backers send a chunk as soon as its holder connects. A restarted holder's state 
 A trial kept those chunks until the holder had caught up. That spared all 110 rebuilds, but the longest wait went from 34.9 to 35.7 s, so it was left out.
 That run keeps the 10 s either way. Real processes start more slowly, and were not measured.
 
+## Later tries
+
+The small copy below recovered in 14.2 s on a2351c27, and in 12.3 s with [the producer's new rules](bug-1320-lax-backers.md#the-producer-asks-for-room). Cutting no credit for two spans after an outage, and not one, changed nothing.
+
 ## The tests
 
-They are in `sim/late_scenarios`: 31 validators, without a quorum for 29 s. `an_outages_backlog_is_cleared_in_time_on_a_crowded_host` takes 18 s on five cores, and is expected to fail.
+They are in `sim/late_scenarios`: 31 validators, without a quorum for 29 s. `an_outages_backlog_is_cleared_in_time_on_a_crowded_host` misses the 10 s on five cores, and is expected to fail.
 With a core for each validator the same run keeps the 10 s, and must pass.

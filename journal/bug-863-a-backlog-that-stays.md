@@ -11,4 +11,5 @@ the slow spell left a queue of 50 s. After it, backers took one block in each in
 **Not known** is whether the workers had more to give. The drill slows a check by a multiple of its CPU time, which grows on a busy machine. We did not play the first release on the same cores, so this may be a regression.
 One run of 754a8bc6 on 22 threads, ten minutes later, recovered in 32 s. That points to the rules for overloaded large networks, which came after it.
 
-**The test.** Only `lattice drill scenarios/cascade-heavy.toml` shows it. CI does not play that. Two smaller copies for the simulator did not end in the minutes that were left.
+**The test.** CI does not play the drill. `the_backlog_of_a_slow_spell_is_cleared_although_a_third_withhold_their_checks`, in `sim/shortages`, is a copy with 13 validators, and is expected to fail.
+In the simulator, the end of one slow spell also ends any other on that machine. That is probably why the earlier copy `standing-queue` did not show the bug.

@@ -1,5 +1,6 @@
 //! All of the client's tuning, in one place.
 
+use crate::wire::MAX_TEAM;
 use lattice_policy::Backoff;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ pub struct Config {
     pub first_pause_ms: u64,
     /// No claim and no measurement puts a step off for longer.
     pub longest_pause_ms: u64,
+    /// A chain's blocks of so long a time form a convoy: see [`Self::leads`].
+    pub convoy_ms: u64,
     /// A saved block without a proof is handed in again after this long, whatever anybody says.
     pub hand_in_again_ms: u64,
     /// A bundle of up to this size goes with its header, and a larger one once the backer has agreed.
@@ -59,6 +62,7 @@ impl Default for Config {
             offered_to: 3,
             first_pause_ms: 250,
             longest_pause_ms: 4000,
+            convoy_ms: 6000,
             hand_in_again_ms: 12_000,
             unasked_bytes: 16 << 10,
             warm_gap: Duration::from_millis(150),
@@ -105,6 +109,17 @@ impl Config {
         let by_size_ms = (self.backers_at_work * bundle_bytes / THIN_BYTES_PER_MS) as u64;
         by_size_ms.min(quickest_saving_ms).min(self.longest_pause_ms.min(interval_ms / 2)) / 1000
             * 1000
+    }
+
+    /// Whether a block is the first of its convoy. That one finds out if there is room, and the others
+    /// follow it. If each waited a round trip for its own answer, a fast chain would never catch up.
+    pub fn leads(&self, number: u64, interval_ms: u32) -> bool {
+        number.is_multiple_of(self.convoy_ms.div_ceil(interval_ms.max(1).into()))
+    }
+
+    /// Whether even a thin link carries a whole group's copies in half a step.
+    pub fn is_small(&self, bundle_bytes: usize) -> bool {
+        (MAX_TEAM * bundle_bytes / THIN_BYTES_PER_MS) as u64 <= self.longest_pause_ms / 2
     }
 
     /// How long a validator may stay silent before another is asked in its place.

@@ -122,6 +122,11 @@ impl Client {
         self.0.config.upload_ms(header.bundle_bytes as usize, quickest_ms, interval_ms.into())
     }
 
+    pub(crate) fn leads(&self, header: &Header) -> bool {
+        let interval_ms = self.with_group(&header.chain, |group| group.interval_ms);
+        self.0.config.leads(header.number, interval_ms)
+    }
+
     pub(crate) fn note_saved(&self, candidate: &Candidate, took: Duration) {
         let header = &candidate.header.body;
         self.with_group(&header.chain, |group| {

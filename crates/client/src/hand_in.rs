@@ -19,6 +19,10 @@ use tokio::time::{sleep, timeout};
 
 const PIECE_BYTES: usize = 128 << 10;
 
+fn credentials(header: &SignedHeader, pass: Option<SignedPass>) -> (String, String) {
+    (hex::encode(encode(header)), pass.map(|pass| hex::encode(encode(&pass))).unwrap_or_default())
+}
+
 impl Client {
     /// Hands a block to one backer, and returns the verified certificate that it is saved. `backers`
     /// are all who are being asked. [`Client::deliver`] is built on this, and is what an honest producer wants.
@@ -65,8 +69,7 @@ impl Client {
         let (chain, config) = (&header.body.chain, &self.0.config);
         let _under_way = self.0.hand_ins.clone();
         let team = backers.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
-        let signed = hex::encode(encode(header));
-        let pass = pass.map(|pass| hex::encode(encode(&pass))).unwrap_or_default();
+        let (signed, pass) = credentials(header, pass);
         let (lane, ahead) = self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
         let mut is_warm = false;
         let attempt = async {
@@ -81,10 +84,7 @@ impl Client {
                 }
             }
             let step = async |name: &str, body: Bytes| {
-                let path = format!("/v1/hand-in?backers={team}&step={name}");
-                let request = self.request(Method::POST, to, &path).timeout(config.transfer_time);
-                let request = request.header(SIGNED_HEADER, &signed).header(PASS_HEADER, &pass);
-                self.upload(to, request, body).await
+                self.upload(to, self.hand_in_step(to, name, &team, &signed, &pass), body).await
             };
             if bundle.len() <= config.unasked_bytes {
                 let response = self.unless_silent(step("send", bundle)).await??;
@@ -108,6 +108,31 @@ impl Client {
             Err(_) => self.with_warm(chain, |warm| warm.failed(to, config.warm_rest_time)),
         }
         outcome
+    }
+
+    /// Asks whether the backer would take the block now.
+    pub(crate) async fn ask_for_room(
+        &self,
+        to: ValidatorIndex,
+        header: &SignedHeader,
+        pass: Option<SignedPass>,
+    ) -> Result<(), Error> {
+        let (signed, pass) = credentials(header, pass);
+        let request = self.hand_in_step(to, "ask", &to.to_string(), &signed, &pass);
+        self.unless_silent(self.upload(to, request, Bytes::new())).await?.map(drop)
+    }
+
+    fn hand_in_step(
+        &self,
+        to: ValidatorIndex,
+        name: &str,
+        team: &str,
+        signed: &str,
+        pass: &str,
+    ) -> RequestBuilder {
+        let path = format!("/v1/hand-in?backers={team}&step={name}");
+        let request = self.request(Method::POST, to, &path).timeout(self.0.config.transfer_time);
+        request.header(SIGNED_HEADER, signed).header(PASS_HEADER, pass)
     }
 
     /// Sends `body` until the answer begins, since an early answer is a refusal.

@@ -141,6 +141,16 @@ mod tests {
         assert_eq!(after_each, [SHORTEST_MS, 2550, 3825, 3825, 3825, 3825]);
     }
 
+    /// A starved validator cannot tell a view that its leader stalls from a slow one.
+    #[test]
+    #[should_panic(expected = "liars lengthened it")] // Open bug 745.
+    fn leaders_that_withhold_do_not_lengthen_it_on_a_starved_host_either() {
+        let mut deadline = deadline();
+        (0..20).for_each(|_| deadline.observe_starved(300, true));
+        (0..3).for_each(|_| deadline.observe_starved(deadline.ms() + 300, false));
+        assert_eq!(deadline.ms(), SHORTEST_MS, "liars lengthened it");
+    }
+
     /// Honest blocks just miss the deadline, and every third leader lies and is quick.
     #[test]
     fn quick_liars_do_not_put_off_its_growth() {

@@ -35,10 +35,6 @@ pub(super) struct Backers {
 }
 
 impl Backers {
-    pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
-    }
-
     pub fn busy_count(&self) -> usize {
         self.busy.len()
     }

@@ -5,7 +5,8 @@
 //! asking the whole group cures only the first, and makes the others worse. So a queue that has lost
 //! much time tries it, and goes on with it only while that saves each block within one step.
 //! One slow try shows little, since an outage of any length falls within one turn. Two in a row make
-//! the queue go the usual way for a while.
+//! the queue go the usual way for a while. That is not needed where the copies are too small to fill a
+//! link, and the backers do not say that they are busy.
 
 use crate::Config;
 
@@ -25,6 +26,8 @@ pub struct Backlog {
     spent_ms: u64,
     /// How often in a row the whole group was slow too.
     slow_tries: u8,
+    /// It or an ancestor should be final by now, and is not.
+    pub(super) is_slow: bool,
 }
 
 impl Backlog {
@@ -54,6 +57,11 @@ impl Turn {
         }
     }
 
+    /// A wait for room is no part of a turn.
+    pub fn begin_anew(&mut self) {
+        self.began = None;
+    }
+
     /// When the whole group is to be asked, if that is still to come.
     pub fn ask_all_at(&self, config: &Config) -> Option<u64> {
         let (began_ms, backlog) = self.began?;
@@ -67,8 +75,8 @@ impl Turn {
         self.asked_all_ms = Some(now_ms);
     }
 
-    /// Call it at the block's first certificate.
-    pub fn end(&mut self, config: &Config, now_ms: u64) -> Backlog {
+    /// Call it at the block's first certificate. `may_congest` is whether its copies can have slowed it.
+    pub fn end(&mut self, config: &Config, may_congest: bool, now_ms: u64) -> Backlog {
         let Self { began, asked_all_ms, .. } = std::mem::take(self);
         let Some((began_ms, before)) = began else { return Backlog::default() };
         let spent_ms = before.spent_ms + now_ms.saturating_sub(began_ms);
@@ -76,9 +84,9 @@ impl Turn {
         // A try in the middle of a turn has a head start. Liars can make that as long as they like,
         // so only half a step of it counts.
         let head_start_ms = asked_ms.saturating_sub(began_ms).min(config.longest_pause_ms / 2);
-        let was_slow = now_ms + head_start_ms > asked_ms + config.longest_pause_ms;
+        let was_slow = may_congest && now_ms + head_start_ms > asked_ms + config.longest_pause_ms;
         let slow_tries = if was_slow { before.slow_tries.saturating_add(1) } else { 0 };
-        let after = Backlog { spent_ms, slow_tries };
+        let after = Backlog { spent_ms, slow_tries, ..before };
         if after.is_congested() { Backlog { spent_ms: 0, ..after } } else { after }
     }
 }

@@ -7,6 +7,7 @@ mod diagnosis;
 mod driver;
 mod lineage;
 pub mod machine;
+mod room;
 #[cfg(test)]
 mod tests;
 

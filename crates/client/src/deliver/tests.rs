@@ -1,3 +1,5 @@
+mod holding;
+
 use super::machine::{Backlog, Event, Machine, State, Step, View};
 use crate::{Code, Config};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -29,6 +31,8 @@ impl Play {
                 round_trip_ms: 0,
                 saving_ms: 250,
                 upload_ms: 0,
+                leads: true,
+                is_small: false,
             },
             rng: StdRng::seed_from_u64(0),
             now: 0,
@@ -334,13 +338,17 @@ fn queue(turn_ms: impl Fn(usize) -> u64) -> (Vec<usize>, u64) {
 
 /// The same, but `turn_ms` is first told the block's place in the queue.
 fn uneven_queue(turn_ms: impl Fn(usize, usize) -> u64) -> (Vec<usize>, u64) {
+    queue_of(false, turn_ms)
+}
+
+fn queue_of(is_small: bool, turn_ms: impl Fn(usize, usize) -> u64) -> (Vec<usize>, u64) {
     let (mut backlog, mut began_ms, mut copies) = (Backlog::default(), 10, Vec::new());
     for place in 0..16 {
         let mut play = Play::new();
         let sent_until = |play: &mut Play, end| -> usize {
             play.until(end).iter().map(|(_, to)| to.len()).sum()
         };
-        (play.view.parent, play.view.saving_ms) = (State::HandingIn, 4000);
+        play.view = View { parent: State::HandingIn, saving_ms: 4000, is_small, ..play.view };
         let mut sent = sent_until(&mut play, began_ms);
         (play.view.parent, play.view.backlog) = (State::Saved, backlog);
         while play.now < began_ms + turn_ms(place, sent) {
@@ -407,6 +415,20 @@ fn a_queue_that_took_itself_for_congested_tries_again() {
 fn two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars() {
     let last_ms = among_liars(3900, &[5, 6], 5000);
     assert!(last_ms <= 16_010 + 16 * 500 + 2 * 5000, "the waits add up: {last_ms} ms");
+}
+
+/// Bug 39.
+#[test]
+fn no_run_of_slow_blocks_leaves_a_queue_of_small_ones_to_liars() {
+    for (first, count) in [(3, 2), (4, 2), (5, 2), (4, 6)] {
+        let (_, last_ms) = queue_of(true, |place, sent| match place {
+            _ if (first..first + count).contains(&place) => 5000,
+            _ if sent < GROUP.len() => 3900,
+            _ => 500,
+        });
+        let most_ms = 16_010 + 16 * 500 + count as u64 * 5000;
+        assert!(last_ms <= most_ms, "{count} from {first}: the waits add up to {last_ms} ms");
+    }
 }
 
 /// The first try begins in the middle of a turn, and so may pass for quick.

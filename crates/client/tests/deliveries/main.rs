@@ -5,5 +5,6 @@ mod network;
 mod polls;
 mod queues;
 mod refusals;
+mod room;
 mod uploads;
 mod warmth;

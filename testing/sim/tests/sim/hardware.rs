@@ -56,3 +56,17 @@ fn ten_blocks_a_second_keep_up_over_long_round_trips() {
     let waits_ms = figures.waits_ms();
     assert!(waits_ms.len() == 150 && waits_ms[149] < 6000, "{figures}");
 }
+
+/// Bug 1680. If its queue left one block in each round trip, the chain would fall ever further behind.
+#[test]
+#[ignore = "slow"]
+fn ten_blocks_a_second_catch_up_after_an_outage_over_long_round_trips() {
+    let text = "name = 'test'\nseed = 1\nduration_s = 60\nvalidators = 7
+                [network]\nround_trip_ms = 200
+                [[chains]]\ncount = 1\ninterval_ms = 100\nphase = 'spread'
+                bundle_bytes = [100, 100]\ncost_ms = [5, 5]
+                [[faults]]\nat_s = 3\naction = 'pause'\ncount = 3\nfor_s = 20";
+    let figures = measure(&Script::parse(text).unwrap().plan(100, 3).unwrap()).unwrap();
+    let last = figures.journeys.iter().max_by_key(|it| it.made_ms).unwrap();
+    assert!(last.final_ms.is_some_and(|ms| ms < last.made_ms + 6000), "{figures}");
+}

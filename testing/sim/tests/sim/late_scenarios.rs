@@ -88,7 +88,6 @@ fn with_lax_backers(script: &str) -> Script {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "waited 60 s or more")] // Open bug 1320.
 fn accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace() {
     const HOST: Hosts = Hosts { count: 1, cores: 1.5, message_us: 35, slow: 0, slowdown: 1.0 };
     let a_minute = |it: &mut Script| it.scenario.expect.accepted_max_s = Some(60.0);

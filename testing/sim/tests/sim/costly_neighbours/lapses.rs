@@ -163,15 +163,18 @@ fn a_block_lapses_in_time_although_most_validators_were_not_drawn_for_it() {
     .unwrap();
 }
 
-/// Every machine is sixty times too slow for two minutes, so that honest blocks outlast the grace. The
+/// Every machine is `factor` times too slow for two minutes, so that honest blocks outlast the grace. The
 /// liars call them all late, and so do three honest validators whose benchmarks have missed that.
-#[test]
-fn liars_and_slow_machines_get_no_honest_chain_suspended() {
+/// Gives the most who called one block late.
+fn most_late_on_slow_machines(factor: f64, backers_are_quick: bool) -> usize {
+    let mut most_late = 0;
     simulate(&setup(10, &[OverCall, NoShow]), async |world| {
         world.run_heights(3).await;
-        world.machines.iter().for_each(|machine| machine.set_check_factor(60.0));
         world.produce();
-        let mut most_late = 0;
+        if backers_are_quick {
+            world.expect("a block is saved", 20_000, |it| !it.checker().saved().is_empty()).await;
+        }
+        world.machines.iter().for_each(|machine| machine.set_check_factor(factor));
         for _ in 0..120 {
             let state = state(world, 9);
             most_late = state.pending().map(|it| it.late.len()).fold(most_late, usize::max);
@@ -184,12 +187,30 @@ fn liars_and_slow_machines_get_no_honest_chain_suspended() {
             }
             world.run_for(1000).await;
         }
-        assert_eq!((most_late, world.counts().get("done:called_late")), (6, 0));
+        assert_eq!(world.counts().get("done:called_late"), 0);
         world.machines.iter().for_each(|machine| machine.set_check_factor(1.0));
         world.producers.iter().for_each(|producer| producer.retire());
         world.expect("all are final", 60_000, |it| it.checker().is_settled()).await;
     })
     .unwrap();
+    most_late
+}
+
+/// A block that all validators have run as its backers is approved at once. So only one that was saved
+/// before they slowed down is sure to outlast the grace.
+#[test]
+fn liars_and_slow_machines_get_no_honest_chain_suspended() {
+    assert_eq!(most_late_on_slow_machines(60.0, true), 6);
+}
+
+#[test]
+fn nor_do_they_if_its_first_backers_are_slow_too() {
+    assert!(most_late_on_slow_machines(60.0, false) <= 6);
+}
+
+#[test]
+fn nor_do_they_if_its_checks_take_most_of_a_minute() {
+    assert_eq!(most_late_on_slow_machines(100.0, true), 6);
 }
 
 fn uncompiled_life_ms(cpu_ms: u32, cost_ms: u64) -> (u64, Option<RulingKind>) {
@@ -216,6 +237,30 @@ fn a_block_is_not_late_for_being_interpreted_but_an_endless_one_is() {
 #[test]
 fn a_block_that_no_machine_can_compile_ends_in_time() {
     assert_promised(uncompiled_life_ms(MAX_CPU_MS, 70_000).0);
+}
+
+/// The three liars are silent, and only `quick` of the seven others can finish the block.
+fn split_ending(quick: ValidatorIndex) -> Option<RulingKind> {
+    let (defects, mut ending) = (vec![(HOSTILE, Defect::EndlessFrom(3 + quick))], None);
+    simulate(&Setup { defects, ..setup(10, &[BackInvalid, NoShow]) }, async |world| {
+        let split = plant(world, &[(None, DECLARED_MS as u64)]).await.remove(0);
+        (0..3).for_each(|liar| world.machine(liar).crash());
+        world.run_for(PROMISED_WAIT_MS).await;
+        ending = world.checker().ending(split.id()).flatten();
+    })
+    .unwrap();
+    ending
+}
+
+#[test]
+fn a_block_that_a_third_and_one_can_finish_is_final() {
+    assert_eq!(split_ending(4), Some(RulingKind::Final));
+}
+
+#[test]
+#[should_panic(expected = "it is still pending")] // Open bug 380.
+fn a_block_that_fewer_can_finish_ends_in_time_too() {
+    assert!(split_ending(1).is_some(), "it is still pending");
 }
 
 /// The trial outlasts the time for which chunks are kept after a ruling.
