@@ -13,7 +13,7 @@ The others finish it in overtime. That is soon, unless the block is many times s
 `a_block_that_fewer_can_finish_ends_in_time_too`, in `sim/costly_neighbours/lapses`, shows this case and is expected to fail.
 
 **An attempt that failed.** In [this patch](../experiments/lax-backers/seconding.patch), a validator that has a verdict and is not overloaded also calls the block late, once `faulty` + 1 have done so for 15 s.
-The split block then lapsed in time, with one or three quick validators of ten. But so did an honest block on slow machines, in `nor_do_they_if_its_checks_take_most_of_a_minute`. So it was left out: the bug delays only the chain that overran.
+The split block then lapsed in time, with one or three quick validators of ten. But an honest backer also gave the last of the seven statements that make an honest block lapse, in `nor_do_they_if_its_checks_take_most_of_a_minute`. So it was left out: the bug delays only the chain that overran.
 
 No rule on the relay chain's record can have both. In the split, `faulty` + 1 call the block late, `faulty` have a verdict, and `faulty` say nothing.
 An honest block has the same record if the callers are the liars and one validator that mismeasures, and the silent ones are honest and slow.

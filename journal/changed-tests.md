@@ -656,3 +656,9 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 | test | what changed | why it is as strict |
 |---|---|---|
 | The rule `errors` | It forbade 500 at a sound gateway, and allowed 503. So it demanded bug 1013's wrong answer, and `zeros`, `write_offs`, `lost_losers` and `long_lost` failed after that fix. | For the repeat of a final block it now forbids 429 and 503 at all times, and allows 500 only in an outage or just after one. Every other request is judged as before. Two tamperings show both. |
+
+## With bug 1320
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| `liars_and_slow_machines_get_no_honest_chain_suspended` | Its producer now holds children back, so no block outlasted the grace, and nobody could call one late. The machines now slow down once the first block is saved. | It still demands six callers, no honest one besides, and that all blocks become final. The old run stays as `nor_do_they_if_its_first_backers_are_slow_too`, with at most six callers. A third run has machines that are slower still. |
