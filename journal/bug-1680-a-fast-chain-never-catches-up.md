@@ -18,6 +18,8 @@ Afterwards five blocks a second became final, for as long as the load lasted.
 | convoys of 1 s | 43 | 1,200 |
 | **convoys of 6 s, and the second try** | 31 | 1,200 |
 
+The chain has caught up 55 s after the outage.
+
 **The tests** are `ten_blocks_a_second_catch_up_after_an_outage_over_long_round_trips` in `sim/hardware`, and one for each cause in `client/src/deliver/tests/holding.rs`.
 
 **The cost.** A convoy can leave into a credit that has room for only its first block, and the others are then refused once. Chains with an interval of 6 s or more have no convoys.

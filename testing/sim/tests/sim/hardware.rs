@@ -61,7 +61,7 @@ fn ten_blocks_a_second_keep_up_over_long_round_trips() {
 #[test]
 #[ignore = "slow"]
 fn ten_blocks_a_second_catch_up_after_an_outage_over_long_round_trips() {
-    let text = "name = 'test'\nseed = 1\nduration_s = 60\nvalidators = 7
+    let text = "name = 'test'\nseed = 1\nduration_s = 90\nvalidators = 7
                 [network]\nround_trip_ms = 200
                 [[chains]]\ncount = 1\ninterval_ms = 100\nphase = 'spread'
                 bundle_bytes = [100, 100]\ncost_ms = [5, 5]
