@@ -10,6 +10,8 @@ Only reads were counted, so one address could keep the API's threads busy with p
 | Delay the answers to bad posts | The work is done by then, and replayed posts are not bad. |
 | Have an address's requests take turns of 1 ms beyond its allowance | Chosen. Others never wait, and who shares that address waits one turn for each connection. |
 
+Sixteen connections pipelined bad hand-ins at one of four validators for 10 s, once before and once after. It answered 49,000 a second on 1.2 cores, and now 1,400 on 0.2.
+
 **The test** is `a_flood_of_posts_is_slowed_and_none_is_refused`.
 
 **What stays.** Opening connections is not limited, and a proxy on the same machine must limit its own callers.
