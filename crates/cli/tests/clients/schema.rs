@@ -56,7 +56,7 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
             let path = template.replace("{id}", text(&block["id"])).replace("{name}", chain);
             let path =
                 path.replace("{number}", "1").replace("{height}", "1").replace("{to}", chain);
-            let path = path.replace("/headers", "/headers?from=1");
+            let path = path.replace("/headers", "/headers?from=1").replace("{index}", "0");
             let named = format!("/barred?chain={chain}&block={}", text(&block["id"]));
             let path = path.replace("/barred", &named).replace("{root}", text(&block["id"]));
             if path.ends_with("/events") {
