@@ -4,8 +4,12 @@ import collections
 import http.client
 import http.server
 import json
+import shutil
+import signal
 import struct
+import tempfile
 import threading
+from pathlib import Path
 from typing import Any, Callable
 
 from net import HERE, Net, Server, rules
@@ -139,6 +143,24 @@ def cold_gateway(net: Net) -> bool:
     return is_refused and ends(net, gateway, queue_up(net, gateway, bundle, 2)) == {"dropped": 2}
 
 
+def workerless_gateway(net: Net) -> bool:
+    """A gateway that can start no worker is not ready, until it can again (P92; bug 1562)."""
+    net.n = 4
+    net.found()
+    net.register("a", module=str(MODULE))
+    with tempfile.TemporaryDirectory() as folder:
+        net.program = shutil.copy(net.program, folder)
+        gateway = net.gateway("a")
+        assert post(net, gateway, bytes(4), "wait=final")[0] == 200
+        Path(net.program).chmod(0o644)
+        gateway.signal_workers(signal.SIGKILL)
+        until("posts fail", lambda: net.ask(gateway, "/v1/chains/a/blocks", bytes(4))["status"] == 503, 30)
+        until("it says why", lambda: "can run no rules" in str(net.ask(gateway, "/readyz")["got"]), 30)
+        Path(net.program).chmod(0o755)
+        until("it is ready again", lambda: net.ask(gateway, "/readyz")["status"] == 200, 30)
+        return post(net, gateway, bytes(4), "wait=final")[0] == 200
+
+
 def slow_for_a_group(net: Net) -> bool:
     """Among 61, a group and its spares are under a third. The gateway then times the block, also after a restart."""
     net.n = 61
@@ -225,4 +247,7 @@ def rejected_order(net: Net) -> bool:
     return late == {422}
 
 
-CASES = every_order, cut_time, spared_queue, cold_gateway, slow_for_a_group, rejected_order, overtaken_order
+CASES = (
+    *(every_order, cut_time, spared_queue, cold_gateway, workerless_gateway, slow_for_a_group),
+    *(rejected_order, overtaken_order),
+)

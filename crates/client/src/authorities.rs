@@ -6,6 +6,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{Arc, LazyLock},
     thread,
@@ -15,6 +16,7 @@ use std::{
 /// Names a PEM file of authorities that are believed beside the system's.
 pub(crate) const CA_FILE: &str = "LATTICE_CA_FILE";
 const READ_EVERY: Duration = Duration::from_secs(5);
+const MOST_BAD_READS: u32 = 12;
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{CA_FILE} names {0}")]
@@ -23,9 +25,9 @@ pub struct BadAuthorities(String);
 type Authorities = Result<Arc<RootCertStore>, BadAuthorities>;
 
 static NEWEST: LazyLock<Mutex<Authorities>> = LazyLock::new(|| {
-    let mut system = Vec::new();
-    let first = read(&mut system);
-    thread::spawn(move || keep_reading(system));
+    let mut sources = Sources::default();
+    let first = sources.read();
+    thread::spawn(move || keep_reading(sources));
     first.into()
 });
 
@@ -34,37 +36,67 @@ pub(crate) fn newest() -> Authorities {
     NEWEST.lock().clone()
 }
 
-/// A file that is being written, or cannot be read for now, changes nothing.
-fn keep_reading(mut system: Vec<CertificateDer<'static>>) {
-    let mut has_warned = false;
+fn keep_reading(mut sources: Sources) {
     loop {
         thread::sleep(READ_EVERY);
-        let read = read(&mut system);
-        match &read {
-            Ok(new) if !newest().is_ok_and(|old| old.roots == new.roots) => {
-                tracing::info!("the certificate authorities have changed");
-                *NEWEST.lock() = read.clone();
-            }
-            Err(bad) if !has_warned => tracing::warn!("keeping the old authorities: {bad}"),
-            _ => {}
+        if let Ok(new) = sources.read()
+            && !newest().is_ok_and(|old| old.roots == new.roots)
+        {
+            tracing::info!("the certificate authorities have changed");
+            *NEWEST.lock() = Ok(new);
         }
-        has_warned = read.is_err();
     }
 }
 
-/// `system` has the system's authorities as they were last read.
-fn read(system: &mut Vec<CertificateDer<'static>>) -> Authorities {
-    let mut roots = RootCertStore::empty();
-    if let Some(file) = std::env::var_os(CA_FILE).filter(|file| !file.is_empty()) {
-        let bad = |why| BadAuthorities(format!("{}: {why}", file.display()));
-        roots = private_authorities(file.as_ref()).map_err(bad)?;
+/// A file that is being written, or cannot be read for now, changes nothing. A fault that lasts must
+/// not keep a removed authority believed.
+#[derive(Default)]
+struct Sources {
+    system: Vec<CertificateDer<'static>>,
+    /// Those of the last read.
+    system_faults: BTreeSet<String>,
+    /// `None` until it has been read well.
+    private: Option<RootCertStore>,
+    bad_reads: u32,
+}
+
+impl Sources {
+    fn read(&mut self) -> Authorities {
+        let found = rustls_native_certs::load_native_certs();
+        let file = std::env::var_os(CA_FILE).filter(|file| !file.is_empty());
+        let private = file.map_or(Ok(RootCertStore::empty()), |file| {
+            let bad = |why| BadAuthorities(format!("{}: {why}", file.display()));
+            private_authorities(file.as_ref()).map_err(bad)
+        });
+        self.take(found.certs, found.errors.iter().map(ToString::to_string).collect(), private)
     }
-    let found = rustls_native_certs::load_native_certs();
-    if found.errors.is_empty() || found.certs.len() >= system.len() {
-        *system = found.certs;
+
+    fn take(
+        &mut self,
+        system: Vec<CertificateDer<'static>>,
+        faults: BTreeSet<String>,
+        private: Result<RootCertStore, BadAuthorities>,
+    ) -> Authorities {
+        if faults.is_subset(&self.system_faults) || system.len() >= self.system.len() {
+            self.system = system;
+        }
+        self.system_faults = faults;
+        self.bad_reads = if private.is_ok() { 0 } else { self.bad_reads.saturating_add(1) };
+        let mut roots = match (private, self.private.take()) {
+            (Ok(new), _) => new,
+            (Err(bad), None) => return Err(bad),
+            (Err(_), Some(_)) if self.bad_reads > MOST_BAD_READS => RootCertStore::empty(),
+            (Err(bad), Some(old)) => {
+                if self.bad_reads == 1 {
+                    tracing::warn!("keeping the old authorities for a minute: {bad}");
+                }
+                old
+            }
+        };
+        self.private = Some(roots.clone());
+        roots.add_parsable_certificates(self.system.clone());
+        Ok(roots.into())
     }
-    roots.add_parsable_certificates(system.clone());
-    Ok(roots.into())
 }
 
 fn private_authorities(file: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
@@ -73,4 +105,24 @@ fn private_authorities(file: &Path) -> Result<RootCertStore, Box<dyn std::error:
         roots.add(certificate?)?;
     }
     if roots.is_empty() { Err("expected certificates in PEM".into()) } else { Ok(roots) }
+}
+
+/// Bug 1563.
+#[cfg(test)]
+#[test]
+fn a_lasting_fault_keeps_no_removed_authority() {
+    let (subject, subject_public_key_info) = (vec![1].into(), vec![2].into());
+    let own =
+        rustls::pki_types::TrustAnchor { subject, subject_public_key_info, name_constraints: None };
+    let mut sources = Sources::default();
+    sources.take(vec![vec![3].into()], [].into(), Ok(RootCertStore { roots: vec![own] })).unwrap();
+    for read in 1..=MOST_BAD_READS + 1 {
+        let roots = sources.take(
+            Vec::new(),
+            ["malformed".into()].into(),
+            Err(BadAuthorities("empty".into())),
+        );
+        assert_eq!(sources.system.len(), usize::from(read == 1));
+        assert_eq!(roots.unwrap().len(), usize::from(read <= MOST_BAD_READS));
+    }
 }

@@ -35,6 +35,7 @@ mod twins;
 mod vouchers;
 mod warm;
 mod watch;
+pub mod workers;
 
 pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;

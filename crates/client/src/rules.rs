@@ -6,7 +6,14 @@ use lattice_executor::{Fault, Invalid, Limits, Mail, Outcome, Program, Refused, 
 use lattice_protocol::{Digest, Head, PartCount, Rules, RunTime};
 use lattice_sandbox::{Run, Sandbox, Spent};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::sync::OnceCell;
 
 /// Prepared rules that are kept. The oldest make room.
@@ -66,6 +73,7 @@ impl From<RunError> for Problem {
 #[derive(Default)]
 pub struct Runner {
     programs: Mutex<VecDeque<(Digest, Program)>>,
+    has_interpreted: AtomicBool,
 }
 
 impl Runner {
@@ -140,9 +148,9 @@ impl Runner {
         Sandbox::own().is_some_and(|sandbox| sandbox.compile(&sandbox_rules(rules)).is_ok())
     }
 
-    /// Whether the rules have compiled code that has not failed in any run.
-    pub fn is_compiled(&self, rules: &Rules) -> bool {
-        Sandbox::own().is_some_and(|it| it.wait_for_code(&sandbox_rules(rules), Duration::ZERO))
+    /// Whether all its runs have ended in compiled code, so that their times are true ones.
+    pub fn has_run_compiled(&self) -> bool {
+        Sandbox::own().is_some() && !self.has_interpreted.load(Relaxed)
     }
 
     /// With the time that counts against the block. Without compiled code, that is an underestimate.
@@ -180,7 +188,9 @@ impl Runner {
                 Some(mail) => sandbox.start_with_mail(confined, parent_head.0, bundle, mail),
                 None => sandbox.start_parts(&confined, parent_head.0, &bundle, parts),
             };
-            (run.finish(parts.into()), run.runs().map(Run::spent).sum())
+            let outcome = run.finish(parts.into());
+            self.has_interpreted.fetch_or(!run.runs().all(Run::is_native), Relaxed);
+            (outcome, run.runs().map(Run::spent).sum())
         } else {
             let program = self.program(rules, confined.limits).map_err(Fault::new);
             let outcome = program.and_then(|program| match mail {

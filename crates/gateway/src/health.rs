@@ -32,6 +32,9 @@ impl Gateway {
     /// Why every post would be refused now, if it would. A full queue does not count: a post's 429
     /// tells when it will have room.
     pub(super) fn can_post(&self, ledger: &Ledger) -> Result<(), Problem> {
+        if let Some(why) = lattice_client::workers::fault() {
+            return Err(Code::Unavailable.because(format!("the gateway can run no rules: {why}")));
+        }
         ledger.readiness().and(self.bar(ledger).map_or(Ok(()), Err))
     }
 

@@ -247,6 +247,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.remember_moves() => match never {},
         never = gateway.log_outages() => match never {},
         never = gateway.log_bars() => match never {},
+        never = lattice_client::workers::watch() => match never {},
         error = gateway.watch_folder() => error,
     }
 }

@@ -20,7 +20,6 @@ mod seams;
 mod successor;
 pub mod tape;
 pub mod words;
-mod workers;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};

@@ -87,6 +87,9 @@ pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
         schedule.find(|it| it["limits"]["bundle_bytes"] == 3000).unwrap()["from_number"],
         31
     );
+    // Bug 1560.
+    net.prints(&limits(&["--bundle-bytes=3000"]));
+    net.prints(&limits(&["--bundle-bytes=2000"]));
 }
 
 /// A backer's refusal or silence proves nothing about the block.

@@ -167,15 +167,17 @@ fn so_does_every_hostile_shape() {
     });
 }
 
-/// Bug 1281. With this little address space the rules compile, but their code cannot start.
+/// Bugs 1281 and 1561. With this little address space the rules compile, but their code cannot start.
 #[test]
 fn chain_check_gives_no_time_for_a_run_that_fell_back_to_the_interpreter() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("rules"), toy::module(0)).unwrap();
-    std::fs::write(folder.path().join("bundle"), 9_u32.to_le_bytes()).unwrap();
-    let script = r#"ulimit -v 4000000; exec "$0" chain check rules bundle"#;
+    let script = r#"ulimit -v 4000000; exec "$0" chain check rules bundle --fuel 9000000000"#;
     let mut check = std::process::Command::new("sh");
     check.args(["-c", script, env!("CARGO_BIN_EXE_lattice")]).current_dir(&folder);
-    let words = String::from_utf8(check.output().unwrap().stdout).unwrap();
-    assert!(words.contains("time  unknown"), "{words}");
+    for rounds in [9_u32, 60_000_000] {
+        std::fs::write(folder.path().join("bundle"), rounds.to_le_bytes()).unwrap();
+        let words = String::from_utf8(check.output().unwrap().stdout).unwrap();
+        assert!(words.contains("time  unknown"), "{words}");
+    }
 }

@@ -69,8 +69,12 @@ impl SetLimits {
             let starts = chain.schedule.iter().map(|rules| rules.from_number);
             // A chain that was once faster keeps its longer window, which only the new start shows.
             let is_new = |start: &u64| now.schedule.iter().all(|old| old.from_number != *start);
-            let usual =
-                starts.clone().filter(is_new).fold(chain.finalized.number + saved + 1, u64::max);
+            // If an earlier order has made that start, the queue is spared from there on.
+            let spares =
+                |start: &u64| chain.outgoing.iter().any(|it| it.rules.from_number == *start);
+            let least = chain.finalized.number + saved + 1;
+            let earlier = starts.clone().filter(|start| *start >= least).find(spares);
+            let usual = starts.clone().filter(is_new).max().or(earlier).unwrap_or(0).max(least);
             let first = from_number.unwrap_or(usual);
             // The relay chain raises only a limit that was at the old allowance. It also leaves alone
             // a waiting cut to the same limit, unless the order names a block.

@@ -76,6 +76,6 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
         };
         runner.run_opened(&rules, parent, &block.with_all(&runner, Vec::new())?.opened)?
     };
-    let is_compiled = runner.is_compiled(&rules);
+    let is_compiled = runner.has_run_compiled();
     Ok((ran, rules.limits.fuel, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
 }

@@ -1,4 +1,4 @@
-//! Finds out whether this validator can run any rules at all.
+//! Finds out whether this validator or gateway can run any rules at all.
 
 use lattice_sandbox::Sandbox;
 use std::{convert::Infallible, time::Duration};
@@ -7,11 +7,12 @@ use std::{convert::Infallible, time::Duration};
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// Why it can check no block, if it cannot.
-pub(crate) fn fault() -> Option<String> {
+pub fn fault() -> Option<String> {
     Some(Sandbox::own()?.fault()?.to_string())
 }
 
-pub(crate) async fn watch() -> Infallible {
+/// Keeps [`fault`] true.
+pub async fn watch() -> Infallible {
     loop {
         tokio::time::sleep(PAUSE).await;
         let Some(sandbox) = Sandbox::own().filter(Sandbox::is_in_doubt) else { continue };
