@@ -1,11 +1,12 @@
 # Bug 1013: In an outage, the repeat of a final block's post is called not taken
 
-**Fixed.** The test under load at 17f47d9e found it. With the quorum gone, the repeat got 503, although the gateway called the block `final`.
+**Fixed in part.** The test under load at 17f47d9e found it. With the quorum gone, the repeat got 503, although the gateway called the block `final`.
 
 **The cause.** A post that was turned away was compared only with the queue, which a final block has left.
 
 **The fix.** It is also compared with the final children that the ledger has proofs of. If its parent may lie below the final tip, and the child is not known, the answer is 500. Nothing else was tried. A gateway on an empty disk that has not learned its tip also answers 500 (`an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken`).
-An old disk looks like an intact one, so a post on its newest block still gets 503. Otherwise every post in an outage would get 500.
+A gateway cannot tell that it has missed the child of its newest block, on an old disk or as a standby, so a post there still gets 503. Otherwise every post in an outage would get 500, which both judges forbid.
+`a_standby_does_not_call_the_repeat_of_a_missed_block_untaken` is expected to fail.
 
 **The cost.** Some posts that were not taken get 500. Both answers ask for a repeat.
 

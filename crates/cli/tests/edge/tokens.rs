@@ -47,13 +47,14 @@ fn a_refused_folder_gets_no_token() {
 /// Bug 1628.
 #[test]
 fn a_token_file_that_anybody_can_read_is_refused() {
-    let network = Network::found();
     for (name, options) in [("token", &["--token-file=token"][..]), ("gateway/token", &[])] {
+        let network = Network::found();
         let path = network.dir.path().join(name);
         lattice_files::create(&path, b"secret", lattice_files::PUBLIC).unwrap();
         // The port is taken, so the gateway ends in any case.
         let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let output = gateway_command(&network, taken.local_addr().unwrap(), options)
+            .env_remove("LATTICE_NO_TOKEN")
             .stderr(std::process::Stdio::piped())
             .output()
             .unwrap();

@@ -134,3 +134,23 @@ async fn a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones() {
     let (_, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
     assert_eq!(body["id"], stored.id().to_string(), "{body}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is called untaken")] // Open bug 1013.
+async fn a_standby_does_not_call_the_repeat_of_a_missed_block_untaken() {
+    let (validators, _other, _archive, proofs) = three_blocks().await;
+    let standby = validators.gateway().await;
+    standby.patiently("", "a").await;
+    keep_only(&validators, &proofs[..1]);
+    until(async || standby.data.path().join("final").exists().then_some(())).await;
+    let disk = tempfile::tempdir().unwrap();
+    fs::copy(standby.data.path().join("final"), disk.path().join("final")).unwrap();
+    keep_only(&validators, &proofs);
+    validators.script(|_, _| no(Code::NotSynced));
+    let (restarted, parent) = (validators.gateway_on(disk, None).await, proofs[0].ruling.block);
+    assert_ne!(
+        restarted.post(&format!("parent={parent}"), "b").await.0,
+        503,
+        "it is called untaken"
+    );
+}
