@@ -26,4 +26,4 @@ It may only be starved, or may block on a lock. Its audit then reports forks tha
 
 The test is back in the landing check, unchanged, where its cores are its own.
 
-`accepted_blocks_end_within_a_minute_across_two_changes_on_a_starved_host`, in `sim/shortages`, is expected to fail. Accepted blocks wait 93 s there, and 16 s without the changes.
+`blocks_end_within_a_minute_across_two_changes_on_a_starved_host`, in `sim/shortages`, is expected to fail. Blocks wait 114 s and more there, and 7 s without the changes.

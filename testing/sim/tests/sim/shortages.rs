@@ -41,13 +41,13 @@ fn a_flood_of_disputes_keeps_its_limit_on_a_crowded_host() {
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "waited 60 s or more")] // Open bug 503.
-fn accepted_blocks_end_within_a_minute_across_two_changes_on_a_starved_host() {
+fn blocks_end_within_a_minute_across_two_changes_on_a_starved_host() {
     let chains = chains(1, 1000, 4000, 1);
-    let calm = format!("seed = 1\nduration_s = 50\nvalidators = 10\noverloaded = true\n{chains}");
-    assert!(misses(&calm, 100, on_hosts(1, 0.08)).is_empty(), "it is late without changes");
+    let calm = format!("seed = 1\nduration_s = 50\nvalidators = 10\n{chains}");
+    assert!(misses(&calm, 100, on_hosts(1, 0.16)).is_empty(), "it is late without changes");
     let changes = "[[changes]]\nat_s = 5\nleave = 1\njoin = 4\nnew_keys = 1
                    [[changes]]\nat_s = 25\nleave = 2";
-    assert_eq!(misses(&format!("{calm}\n{changes}"), 100, on_hosts(1, 0.08)), "");
+    assert_eq!(misses(&format!("{calm}\n{changes}"), 100, on_hosts(1, 0.16)), "");
 }
 
 /// The genesis states two workers.
