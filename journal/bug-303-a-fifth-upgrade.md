@@ -27,7 +27,7 @@ Each took the absence of a block for evidence that none was queued. From [versio
 
 Lower limits spare the queue as higher ones do. A cut can then need room, so the registrar has 16 more sets, which an owner cannot fill.
 A lower quota evicts nothing, and the modules count against the network's room until they end, like those in force.
-A part of a module names no block. So `chain upgrade --from` first ends the outgoing rules, by an order that keeps the allowance and names that block.
+A part of a module names no block, so its owner makes room first, by an upgrade to the present rules that does. The command [must not do that unasked](bug-1570-a-rejected-upgrade-dropped-a-queue.md).
 
 **The tests** are in `relay/tests/machine/queues.rs`, and the case `spared_queue`. `every_order` now demands that four more orders drop nothing. The six tests of the old rule play version 2.
 

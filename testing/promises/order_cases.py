@@ -127,7 +127,12 @@ def spared_queue(net: Net) -> bool:
     held = against_a_queue(net, [("registrar", "limits --bundle-bytes 4", FINAL)], 30, 1)
     net.register("idle", "--module-quota", 250_000, module=padded(net, "first.wat", 100_000))
     order(net, "idle", "owner", f"upgrade {padded(net, 'second.wat', 100_001)}")
-    order(net, "idle", "owner", f"upgrade {padded(net, 'third.wat', 100_002)} --from 1")
+    # Bugs 1570 and 1576: a rejected upgrade gives no other order.
+    before = net.cli("chain", "show", "idle")["got"]
+    refused = net.cli("chain", "upgrade", "idle", padded(net, "huge.wat", 300_000), "--from", 1, "--key", "owner.key")
+    assert refused["code"] == 1 and net.cli("chain", "show", "idle")["got"]["outgoing"] == before["outgoing"] != []
+    order(net, "idle", "owner", "upgrade second.wat --from 1")
+    order(net, "idle", "owner", f"upgrade {padded(net, 'third.wat', 100_002)}")
     return held
 
 

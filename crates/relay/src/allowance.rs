@@ -126,7 +126,7 @@ impl Chain {
         steady_ms: u64,
     ) {
         let from = self.limits_from(asked);
-        self.spare(from, asked.is_none(), steady_ms);
+        self.spare(validator_set, from, asked.is_none(), steady_ms);
         if !keeps_queues(validator_set) {
             self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
         }

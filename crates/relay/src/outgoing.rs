@@ -35,8 +35,9 @@ pub(crate) struct Outgoing {
     /// The blocks that a gateway can have signed under them by the time of the order.
     pub first_number: u64,
     pub last_number: u64,
-    /// The time of the order, or of the last inclusion since. No queue drains in a stall, so that is left out.
-    pub moved_ms: u64,
+    /// The same for those that one order has displaced. In version 2 it is the steady time of that
+    /// order, or of the last inclusion since.
+    pub stamp: u64,
 }
 
 impl Outgoing {
@@ -69,7 +70,7 @@ impl Chain {
         steady_ms: u64,
     ) {
         let start = self.upgrade_start(from_number);
-        self.spare(start, from_number == FROM_NEXT, steady_ms);
+        self.spare(validator_set, start, from_number == FROM_NEXT, steady_ms);
         // No pending block names those that it replaces: they start after `included`.
         self.upgrades.retain(|(from, _)| from.number < start);
         self.start(Start::new(validator_set, start, from_number == FROM_NEXT), rules);
@@ -80,11 +81,19 @@ impl Chain {
 
     /// Call before an order changes the rules from `start` on. Unless it has named that block, a
     /// queued block may go on naming what it must name now.
-    pub(crate) fn spare(&mut self, start: u64, is_default: bool, steady_ms: u64) {
+    pub(crate) fn spare(
+        &mut self,
+        validator_set: &ValidatorSet,
+        start: u64,
+        is_default: bool,
+        steady_ms: u64,
+    ) {
         if !is_default {
             return self.end_outgoing(start, |_| true);
         }
-        let spans = Vec::from_iter(self.spans(start..=self.queue_end(), steady_ms));
+        let orders = self.sequence.saturating_add(self.registrar_sequence);
+        let stamp = if keeps_queues(validator_set) { orders } else { steady_ms };
+        let spans = Vec::from_iter(self.spans(start..=self.queue_end(), stamp));
         self.outgoing.extend(spans);
     }
 
@@ -92,7 +101,7 @@ impl Chain {
     pub(crate) fn spans(
         &self,
         numbers: RangeInclusive<u64>,
-        moved_ms: u64,
+        stamp: u64,
     ) -> impl Iterator<Item = Outgoing> {
         let (first, last) = numbers.into_inner();
         let ends = self.upgrades.iter().map(move |(from, _)| last.min(from.number - 1));
@@ -100,7 +109,7 @@ impl Chain {
             rules: rules.clone(),
             first_number: from.max(first),
             last_number,
-            moved_ms,
+            stamp,
         })
     }
 
@@ -145,7 +154,11 @@ impl Chain {
         let spares = from_number == FROM_NEXT;
         let end = if spares { self.queue_end() + 1 } else { from_number };
         let size = |rules: &Registered| (rules.module_hash, rules.rules.module.len() as u64);
-        let kept = self.schedule().filter(|(from, _)| *from < end).map(|(_, rules)| size(rules));
+        let replaces_none = keeps && matches!(order, ChainUpdate::Upload { .. });
+        let kept = self
+            .schedule()
+            .filter(|(from, _)| *from < end || replaces_none)
+            .map(|(_, rules)| size(rules));
         let kept = Vec::from_iter(kept);
         let mut sets = if spares { kept.len() } else { 0 };
         let mut modules = BTreeMap::from_iter(kept.into_iter().chain([module]));
@@ -156,13 +169,13 @@ impl Chain {
         for it in self.outgoing.iter().rev().filter(is_spared) {
             sets += 1;
             modules.extend([size(&it.rules)]);
-            let quiet_ms = it.moved_ms.saturating_add(QUIET_MS + u64::from(self.interval_ms));
+            let quiet_ms = it.stamp.saturating_add(QUIET_MS + u64::from(self.interval_ms));
             let fits = sets <= most_outgoing(validator_set, order.is_registrars())
                 && (module.1 == 0 || self.vet_quota(modules.values().sum()).is_ok());
             if !fits && keeps {
                 return Err(Rejection::Awaits(
                     "a block under the newest rules, since queued blocks may name earlier ones whose \
-                     room it needs; an order with `--from` drops those instead",
+                     room it needs; to drop those instead, upgrade to the present rules with `--from`",
                 ));
             } else if !fits && quiet_ms > steady_ms {
                 return Err(Rejection::QueueInTheWay { wait_ms: quiet_ms - steady_ms });
@@ -208,24 +221,32 @@ impl Chain {
     ) {
         let (number, named) = (header.number, self.rules_of(header).clone());
         let passed = self.outgoing_at(number, header.rules).unwrap_or(usize::MAX);
+        // Its signer knew the order that displaced the last rules which it passes over, and so every
+        // earlier order. What those spared for later blocks ends too.
+        let keeps = keeps_queues(validator_set);
+        let known =
+            self.outgoing.iter().take(passed).rfind(|it| keeps && it.numbers().contains(&number));
+        let ended =
+            known.and_then(|known| self.outgoing.iter().rposition(|it| it.stamp == known.stamp));
         let stays = |(at, it): &(usize, Outgoing)| {
-            it.last_number > number && (*at >= passed || it.first_number > number)
+            it.last_number > number
+                && (*at >= passed || it.first_number > number && Some(*at) > ended)
         };
         self.outgoing = self
             .outgoing
             .drain(..)
             .enumerate()
             .filter(stays)
-            .map(|(_, it)| Outgoing { moved_ms: steady_ms, ..it })
+            .map(|(_, it)| if keeps { it } else { Outgoing { stamp: steady_ms, ..it } })
             .collect();
         if named.hash == self.rules_at(number).hash {
             return;
         }
         let next = self.rules_at(number + 1).clone();
-        let put_off = |number| Start::new(validator_set, number, true);
-        let after = self.start_at(number + 1).unwrap_or(put_off(number + 1));
+        let [own, after] = [number, number + 1]
+            .map(|at| self.start_at(at).unwrap_or(Start::new(validator_set, at, true)));
         self.upgrades.retain(|(from, _)| !(number..=number + 1).contains(&from.number));
-        for (from, rules) in [(put_off(number), named), (after, next)] {
+        for (from, rules) in [(own, named), (after, next)] {
             if self.rules_at(from.number).hash != rules.hash {
                 self.start(from, rules);
             }

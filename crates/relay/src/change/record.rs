@@ -3,10 +3,11 @@
 use crate::{
     Chain, Registered, Rejection, State,
     modules::{Chains, read_chains, write_chains},
+    outgoing::keeps_queues,
     shared::Shared,
 };
 use bytes::Bytes;
-use lattice_protocol::{Registration, Rules, decode, encode};
+use lattice_protocol::{Registration, Rules, ValidatorSet, decode, encode};
 use std::sync::Arc;
 
 impl Chain {
@@ -66,8 +67,12 @@ pub(super) fn thaw(mut records: &[u8]) -> Result<Chains, Rejection> {
 }
 
 /// Modules and uploads cannot change after an adoption, so only the opening has them.
-pub(super) fn leaf(chain: &Chain) -> Bytes {
-    let mut chain = chain.handed_over();
+pub(super) fn leaf(validator_set: &ValidatorSet, old: &Chain) -> Bytes {
+    let mut chain = old.handed_over();
+    if keeps_queues(validator_set) {
+        // It bounds the queue that a gateway brings along.
+        chain.shortest_interval_ms = old.shortest_interval_ms;
+    }
     chain.upload = None;
     encode(&chain).into()
 }

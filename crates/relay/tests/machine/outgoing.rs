@@ -38,7 +38,7 @@ fn block(net: &Net, variant: u64) -> Entry {
 }
 
 /// Includes a block, whose checkers must then find its rules in the schedule.
-fn include(net: &mut Net, variant: u64) -> Serial {
+pub fn include(net: &mut Net, variant: u64) -> Serial {
     net.idle(6000);
     net.step(&net.commitments_due());
     net.step(&[block(net, variant)]);

@@ -1,7 +1,8 @@
 //! From version 3 on, no wait and no cut takes a queued block's rules away (bug 303).
 
 use crate::{
-    outgoing::{allow, finalize, order, refuses, upgrade},
+    convict,
+    outgoing::{allow, finalize, include, order, refuses, upgrade},
     rejection,
 };
 use lattice_protocol::*;
@@ -71,4 +72,121 @@ fn a_lower_quota_spares_a_queued_blocks_module_whose_room_nobody_else_gets() {
     assert!(matches!(rejection(&net, rest.clone()), Rejection::Limit { .. }));
     [0, 1].into_iter().for_each(|variant| finalize(&mut net, variant));
     net.step(&[rest]);
+}
+
+/// Bugs 1571 and 1572.
+#[test]
+fn a_block_under_an_upgrade_ends_what_earlier_limits_spared_and_not_what_later_ones_did() {
+    let mut net = Net::new(4, 1);
+    allow(&mut net, |it| it.limits.fuel += 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    allow(&mut net, |it| it.limits.fuel = 1000);
+    finalize(&mut net, 1);
+    let left = net.state.chain(&chain(0)).unwrap().info().outgoing;
+    assert_eq!(Vec::from_iter(left.iter().map(|it| it.rules.hash)), [rules(1).hash()]);
+    (1..WINDOW).for_each(|_| finalize(&mut net, 1));
+    refuses(&net, 0);
+    finalize(&mut net, 1);
+}
+
+/// Bug 1573.
+#[test]
+fn a_slowed_chains_long_queue_is_spared_in_the_next_epoch_too() {
+    let mut old = Net::new(4, 1);
+    [250, 6000].into_iter().for_each(|interval_ms| old.set_interval(&chain(0), interval_ms));
+    let mut net = old.hand_over(&old.charter(0..4, &[], old.validator_set.params().clone()));
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    assert_eq!(net.state.chain(&chain(0)).unwrap().info().outgoing[0].last_number, queue(250));
+}
+
+/// Bug 1574.
+#[test]
+fn an_upload_has_no_room_that_rules_for_the_last_number_take() {
+    let mut net = Net::new(4, 1);
+    allow(&mut net, |it| it.module_quota = 3 * rules(1).module.len() as u32 + 9);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    upgrade(&mut net, rules(2), u64::MAX);
+    let part = Part::split(&rules(3)).next().unwrap();
+    let upload = ChainUpdate::Upload { chain: chain(0), sequence: 2, part };
+    assert!(matches!(
+        rejection(&net, net.chain_update(&net.producer, upload)),
+        Rejection::Awaits(_)
+    ));
+}
+
+/// Bug 1575.
+#[test]
+fn a_named_start_stays_named_under_a_block_with_the_earlier_limits() {
+    let mut net = Net::new(12, 1);
+    upgrade(&mut net, rules(1), WINDOW + 1);
+    allow(&mut net, |it| it.limits.fuel -= 1);
+    (1..WINDOW).for_each(|_| finalize(&mut net, 0));
+    let [first, _] = [0, 1].map(|variant| include(&mut net, variant));
+    convict(&mut net, first);
+    assert_eq!(net.header(&chain(0), 0).rules, rules(0).hash());
+}
+
+/// A gateway signs by the schedule of the moment, while orders of every kind overtake its queue.
+#[test]
+fn no_mix_of_orders_that_name_no_block_drops_a_queued_one() {
+    for seed in 0..12_u64 {
+        let (mut net, mut queue) = (Net::new(4, 1), std::collections::VecDeque::new());
+        for step in 0..24_u64 {
+            let (dice, now) = (
+                Digest::of("dice", &(seed, step)).number(),
+                net.state.chain(&chain(0)).unwrap().info(),
+            );
+            let count = dice / 4 % 14;
+            match dice % 4 {
+                _ if dice % 4 < 2 && (now.outgoing.len() + now.schedule.len()) > 16 => {}
+                0 => upgrade(
+                    &mut net,
+                    Rules { limits: now.allowance.limits, ..rules(count % 3) },
+                    FROM_NEXT,
+                ),
+                1 => allow(&mut net, |it| it.limits.fuel = rules(0).limits.fuel + count % 3),
+                2 => (0..2 * count).take(64 - queue.len()).for_each(|_| {
+                    queue.push_back(
+                        now.rules_at(now.finalized.number + 1 + queue.len() as u64).hash,
+                    );
+                }),
+                _ => {
+                    for rules in queue.drain(..queue.len().min(count as usize)) {
+                        net.idle(3000);
+                        net.step(&net.commitments_due());
+                        let header = Header { rules, ..net.header(&chain(0), 0) };
+                        net.step(&[crate::entry(net.candidate(header))]);
+                        net.approve(net.state.next_serial() - 1);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The next epoch of version 3, after these orders under version 2.
+fn risen(orders: impl FnOnce(&mut Net)) -> Net {
+    let mut old = Net::of_version(2, 4, 1);
+    orders(&mut old);
+    let mut charter = old.charter(0..4, &[], old.validator_set.params().clone());
+    charter.0.version = 3;
+    old.hand_over(&charter)
+}
+
+#[test]
+#[should_panic(expected = "it can come back")] // Open bug 1572.
+fn a_block_ends_all_that_an_upgrade_in_the_last_epoch_displaced() {
+    let mut net = risen(|old| {
+        allow(old, |it| it.limits.fuel += 1);
+        upgrade(old, rules(1), FROM_NEXT);
+    });
+    finalize(&mut net, 1);
+    assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
+}
+
+#[test]
+#[should_panic(expected = "its queue is forgotten")] // Open bug 1573.
+fn a_slowed_chain_leaves_version_2_with_its_window() {
+    let net = risen(|old| [250, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms)));
+    assert_eq!(net.state.chain(&chain(0)).unwrap().window(), window(250), "its queue is forgotten");
 }
