@@ -281,22 +281,22 @@ fn it_catches_up_although_a_snapshot_takes_longer_than_256_heights() {
 /// Bug 152.
 #[test]
 fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
-    fetch_a_snapshot_slowly(&["a", "bb", "ccc", "dddd"].map(String::from), 900_000, 400_000);
+    let chains = ["a", "bb", "ccc", "dddd"].map(String::from);
+    fetch_a_snapshot_slowly(Params::with_block_time(20), &chains, 900_000, 400_000);
 }
 
 /// Bug 152. It takes over 320 s.
 #[test]
 #[ignore = "long"]
 fn a_large_snapshot_arrives_over_a_thin_link() {
-    let name = |nth: usize| "x".repeat(nth);
-    fetch_a_snapshot_slowly(&Vec::from_iter((1..=26).map(name)), 2_000_000, 2_000_000);
+    let params = Params { total_module_bytes: 256 << 20, ..Params::with_block_time(3000) };
+    let chains = Vec::from_iter((1..=26).map(|nth| "x".repeat(nth)));
+    fetch_a_snapshot_slowly(params, &chains, 2_000_000, 2_000_000);
 }
 
 /// Each piece takes 7 s to come, and validator 3 asks for a new snapshot every 3 s.
-fn fetch_a_snapshot_slowly(chains: &[String], module_bytes: usize, limit_ms: u64) {
-    let mut params = Params { leader_timeout_ms: 45_000, ..Params::with_block_time(20) };
-    params.total_module_bytes =
-        params.total_module_bytes.max((4 * chains.len() * module_bytes) as u32);
+fn fetch_a_snapshot_slowly(params: Params, chains: &[String], module_bytes: usize, limit_ms: u64) {
+    let params = Params { leader_timeout_ms: 45_000, ..params };
     crate::net::share_signature_work();
     run_as(params, Policy::default(), 4, 31, async |net| {
         net.advance(1, 200_000).await;

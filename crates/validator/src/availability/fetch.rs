@@ -47,6 +47,8 @@ pub struct Fetch {
     denials: Denials,
     began_at: u64,
     asked_at: u64,
+    /// Nobody is asked a second time any sooner.
+    pub round_ms: u64,
 }
 
 impl Fetch {
@@ -81,6 +83,7 @@ impl Fetch {
             denials: Denials::new(nonce, matches!(purpose, Purpose::Repair(_))),
             began_at: ctx.now,
             asked_at: ctx.now,
+            round_ms: 0,
         };
         fetch.next_source(ctx);
         fetch
@@ -265,6 +268,7 @@ impl Fetch {
         }
         self.culprits(ctx, late).into_iter().for_each(|holder| self.blame(ctx, holder));
         self.unasked = None;
+        let timeout_ms = timeout_ms.max(self.round_ms);
         if self.hedge.awaited() == 0 && now >= self.asked_at + timeout_ms.max(ctx.policy.resend_ms)
         {
             // A new round, in which all who have given nothing are asked again.

@@ -5,6 +5,7 @@
 
 #[cfg(test)]
 mod tests;
+mod thin_link;
 
 use crate::{
     availability::fetch::Fetch,
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_protocol::{BlockId, Header, MAX_BUNDLE_BYTES, USUAL_BUNDLE_BYTES, ValidatorIndex};
 use std::{collections::BTreeMap, net::IpAddr};
+use thin_link::ThinLink;
 use tokio::sync::oneshot;
 
 /// For clients and for repair each. A small bundle counts as the least.
@@ -81,6 +83,7 @@ struct Rebuild {
 #[derive(Default)]
 pub struct Rebuilds {
     open: BTreeMap<BlockId, Rebuild>,
+    thin_link: ThinLink,
     /// The results that repair has yet to take.
     pub for_repair: Vec<(BlockId, Result<Bytes, Failure>)>,
     pub for_help: Vec<(BlockId, Result<Bytes, Failure>)>,
@@ -145,11 +148,17 @@ impl Rebuilds {
         let part = ctx.link.window.bytes() / if ctx.link.is_needed_by_checks { PARTS } else { 1 };
         for is_client in [true, false] {
             let own = self.open.values_mut().filter(|it| it.owner.asker().is_client() == is_client);
-            let mut own: Vec<_> =
-                own.filter_map(|it| Some((it.began_at, it.fetch.as_mut()?))).collect();
-            own.sort_by_key(|(began_at, _)| *began_at);
+            let mut own: Vec<_> = own
+                .filter_map(|it| Some(((it.began_at, it.header.bundle_bytes), it.fetch.as_mut()?)))
+                .collect();
+            own.sort_by_key(|((began_at, _), _)| *began_at);
+            let mut ahead_bytes = 0;
             let mut used: usize = own.iter().map(|(_, fetch)| fetch.awaited_bytes()).sum();
-            for (place, (_, fetch)) in own.into_iter().enumerate() {
+            for (place, ((_, bundle_bytes), fetch)) in own.into_iter().enumerate() {
+                if !is_client && self.thin_link.is_full(ctx.now, ahead_bytes) {
+                    break;
+                }
+                ahead_bytes += bundle_bytes;
                 let least = if place == 0 { fetch.least_room(ctx) } else { 0 };
                 used += fetch.ask(ctx, part.saturating_sub(used).max(least));
             }
@@ -180,7 +189,9 @@ impl Rebuilds {
         block: BlockId,
         chunk: &Chunk,
     ) {
-        let Some(rebuild) = self.open.get_mut(&block) else { return };
+        let Some(rebuild) = self.open.get_mut(&block) else {
+            return self.thin_link.on_stray_chunk(ctx, from, &block);
+        };
         let Some(fetch) = &mut rebuild.fetch else { return };
         let (before, enough) = (fetch.gathered(), fetch.on_chunk(ctx, from, chunk));
         if fetch.gathered() > before {
@@ -227,8 +238,19 @@ impl Rebuilds {
                 (_, Asker::Repair | Asker::Help) => ctx.policy.silence_ms,
                 (_, Asker::Client(_)) => LIFE_MS,
             };
+            let more_ms = match rebuild.owner.asker() {
+                Asker::Repair => self.thin_link.patience_ms(ctx.now, rebuild.header.bundle_bytes),
+                _ => 0,
+            };
+            // A holder whose queue was full has dropped its answer.
+            fetch.round_ms = more_ms / 4;
             let ends_at = (rebuild.moved_at + stall_ms).min(rebuild.began_at + LIFE_MS);
-            if fetch.hopeless(ctx) || ctx.now > ends_at {
+            if fetch.hopeless(ctx) {
+                failed.push((block, failure));
+            } else if ctx.now > ends_at + more_ms {
+                if !rebuild.owner.asker().is_client() {
+                    self.thin_link.on_given_up(block);
+                }
                 failed.push((block, failure));
             } else {
                 fetch.on_tick(ctx);

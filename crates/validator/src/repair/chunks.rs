@@ -26,7 +26,11 @@ use lattice_protocol::BlockId;
 use lattice_relay::{Pending, Record};
 use lists::Lists;
 use progress::Start;
-use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 /// Pending blocks beyond this wait for room, or for their rulings' records. Pages are opened up to half of it.
 const MOST_GAPS: usize = 4096;
@@ -86,6 +90,10 @@ struct Gap {
     has_lapsed: bool,
 }
 
+pub(super) fn is_unjudged(ctx: &Context, block: &BlockId) -> bool {
+    ctx.state.unjudged().any(|it| it.id == *block)
+}
+
 fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
     bundle_bytes / ctx.policy.repair_bytes_per_ms.max(1) as u64
 }
@@ -103,6 +111,8 @@ pub struct Repair {
     opening: Option<u64>,
     /// Blocks that cannot be rebuilt, unless a record is later or surer than this one was.
     given_up: Recent<BlockId, (u64, bool)>,
+    /// Badly encoded blocks without a verdict. Nobody can restore their chunks, and a trial needs them.
+    awaiting_verdicts: BTreeSet<BlockId>,
     /// The floor by which the gaps were last sifted.
     floor: Option<u64>,
     /// A pending block has found no room among the gaps, and may still be pending.
@@ -133,6 +143,7 @@ impl Default for Repair {
             gaps_seen: 0,
             opening: None,
             given_up: Recent::new(GIVEN_UP_KEPT),
+            awaiting_verdicts: BTreeSet::new(),
             floor: None,
             has_overflowed: false,
             overflow_tick: 0,
@@ -279,6 +290,9 @@ impl Repair {
         let is_used_up = matches!(outcome, Failed(Scarce | NotOwed)) && gap.tries + 1 >= TRIES;
         if is_hopeless {
             let is_for_good = matches!(outcome, Failed(BadEncoding));
+            if is_for_good && is_unjudged(ctx, &block) {
+                self.awaiting_verdicts.insert(block);
+            }
             self.given_up.insert(
                 block,
                 if is_for_good { (u64::MAX, true) } else { (gap.tick, gap.is_sure) },
@@ -366,6 +380,7 @@ impl Repair {
         self.pages_yield_until.get_or_insert(ctx.now + YIELDED_MS);
         self.is_disk_full = (ctx.disk.is_full)();
         self.follow_the_floor(ctx);
+        self.awaiting_verdicts.retain(|block| is_unjudged(ctx, block));
         for block in ctx.disk.chunks.lost(MOST_DAMAGED) {
             let tick = ctx.disk.chunks.lost_until(&block).unwrap_or(0);
             if self.note(ctx, Record { block, tick, is_ruled: false }, None).is_none() {

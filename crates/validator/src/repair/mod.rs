@@ -118,7 +118,7 @@ impl Recovery {
     fn on_rebuilt(&mut self, ctx: &mut Context, block: BlockId, result: Result<Bytes, Failure>) {
         let known = self.rebuilding.remove(&block);
         let Some((known, tick)) = known.zip(self.repair.tick_of(&block)) else { return };
-        let is_judged = || ctx.state.unjudged().all(|other| other.id != block);
+        let is_judged = || !chunks::is_unjudged(ctx, &block);
         let outcome = match result {
             Ok(bundle) => return ctx.job(RepairJob::Restore(Box::new(known), bundle, tick)),
             Err(Failure::NotOwed) if known.stage > Stage::Final && is_judged() => Outcome::Gone,

@@ -148,3 +148,43 @@ fn a_rebuild_that_too_many_lack_ends_at_once_but_a_clients_waits_a_moment() {
     });
     assert_eq!(open, [1, 0]);
 }
+
+/// Bug 1667. Chunks come one after another over 8 Mbit/s, and repair keeps six rebuilds going.
+#[test]
+fn repair_rebuilds_large_bundles_over_a_thin_link() {
+    use crate::wire::Message;
+    use std::collections::VecDeque;
+    let (mut h, mut rebuilds) = (Harness::new(4), Rebuilds::default());
+    let blocks = Vec::from_iter((0..20).map(|nth| h.block(&chain(0), (5 << 20) - nth)));
+    let place = |id| blocks.iter().position(|it| it.id == id).unwrap();
+    let (mut wanted, mut link, mut free_at) = (VecDeque::from_iter(0..20), VecDeque::new(), 0);
+    for _ in 0..6000 {
+        h.pass(100);
+        rebuilds.on_tick(&mut h.ctx);
+        let failed = rebuilds.for_repair.drain(..).filter(|(_, result)| result.is_err());
+        wanted.extend(failed.map(|(block, _)| place(block)));
+        if let Some(nth) = wanted.pop_front_if(|_| rebuilds.count() < 6) {
+            rebuilds.start(&mut h.ctx, NONCE, blocks[nth].header.body.clone(), Waiter::Repair);
+        }
+        for (holders, message) in h.sent() {
+            let Message::Want { block, .. } = message else { continue };
+            for holder in holders {
+                if holder == h.ctx.me {
+                    rebuilds.on_lack(&mut h.ctx, holder, block, false);
+                } else {
+                    free_at = h.ctx.now.max(free_at) + 2621;
+                    link.push_back((free_at, holder, place(block)));
+                }
+            }
+        }
+        if let Some((_, holder, nth)) = link.pop_front_if(|it| it.0 <= h.ctx.now) {
+            let chunk = h.chunk_of(&blocks[nth], holder);
+            rebuilds.on_chunk(&mut h.ctx, holder, blocks[nth].id, &chunk);
+        }
+        for job in h.jobs() {
+            let Job::Reads(ReadsJob::Rebuild(header, _)) = job else { continue };
+            rebuilds.finish(&header.id(), Ok(Bytes::new()));
+        }
+    }
+    assert_eq!(wanted.len() + rebuilds.count(), 0, "left after 600 s, where 105 would do");
+}

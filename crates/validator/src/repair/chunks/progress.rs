@@ -58,7 +58,7 @@ pub struct Owed {
 impl Repair {
     /// It counts only the chunks up to the tick `last`.
     fn count(&self, ctx: &Context, last: u64) -> Count {
-        let mut count = Count::default();
+        let mut count = Count { sure: self.awaiting_verdicts.len() as u64, ..Count::default() };
         let mut add = |sure, held, rounds| {
             count.sure += sure;
             *if rounds == 0 { &mut count.untried } else { &mut count.scarce } += held;

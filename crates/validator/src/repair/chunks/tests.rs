@@ -508,3 +508,19 @@ fn a_start_in_a_network_without_chains_has_nothing_to_restore() {
     (0..3).for_each(|_| drop(rig.pass(0)));
     assert_eq!(rig.progress().missing, 0);
 }
+
+/// Bug 1668.
+#[test]
+fn a_badly_encoded_block_counts_as_missing_until_it_has_a_verdict() {
+    let mut rig = Rig::new(true, Vec::new());
+    rig.tick(VOTE_TICKS + 2);
+    let block = rig.h.block(&chain(0), 100);
+    rig.h.include(&block);
+    let pending = rig.h.ctx.state.pending_block(&block.id).unwrap().clone();
+    rig.repair.on_included(&rig.h.ctx, &pending);
+    assert_eq!((rig.fail_for(3, Failure::BadEncoding), rig.progress().missing), (1, 1));
+    rig.h.net.approve(pending.serial);
+    rig.h.follow();
+    rig.pass(0);
+    assert_eq!(rig.progress().missing, 0);
+}
