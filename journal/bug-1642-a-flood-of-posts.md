@@ -14,4 +14,4 @@ Sixteen connections pipelined bad hand-ins at one of four validators for 10 s, o
 
 **The test** is `a_flood_of_posts_is_slowed_and_none_is_refused`.
 
-**What stays.** Opening connections is not limited, and a proxy on the same machine must limit its own callers.
+**What stays.** Opening connections is not limited, [nor are refusals](bug-1591-refusals-held-connections.md), and a proxy on the same machine must limit its own callers.

@@ -243,3 +243,28 @@ async fn a_connection_beyond_the_limit_is_served() {
         open.push(stream);
     }
 }
+
+/// Bug 1591. Refusals that waited held every connection of their address.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_read_is_refused_without_waiting_in_line() {
+    let (address, mut streams) = (plain_server(1).await, Vec::new());
+    for _ in 0..200 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        streams.push(socket.connect(address).await.unwrap());
+    }
+    let (reader, posters) = streams.split_first_mut().unwrap();
+    for poster in &mut *posters {
+        poster.write_all(b"POST / HTTP/1.1\r\n\r\n").await.unwrap();
+    }
+    assert_eq!(status(&mut posters[20]).await, "200");
+    loop {
+        reader.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        if status(reader).await == "429" {
+            break;
+        }
+    }
+    let waiting = posters.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
+    assert!(waiting > 100, "only {waiting} posts were left when the read was refused");
+}

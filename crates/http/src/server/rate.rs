@@ -25,7 +25,7 @@ const WINDOW: Duration = Duration::from_secs(5);
 /// A proxy on this machine calls from one of these, for all of its callers.
 const OWN: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 
-/// Beyond its allowance, an address's requests take turns of this length. A refusal is work too.
+/// Beyond its allowance, an address's posts take turns of this length.
 const TURN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -93,10 +93,11 @@ pub(super) async fn limit(
         let is_read = is_read(request.method().as_str().as_bytes())
             && !["/healthz", "/readyz"].contains(&request.uri().path());
         if let Err(refusal) = rate.count(caller, is_read) {
-            rate.take_turn(caller).await;
+            // A proxy opens another connection for each read that waits, until it has them all.
             if is_read {
                 return Err(refusal);
             }
+            rate.take_turn(caller).await;
         }
         request.extensions_mut().insert(Meter(rate, caller));
     }
