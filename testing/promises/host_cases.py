@@ -33,7 +33,8 @@ def replaced_by_readyz(net: Net) -> bool:
     for validator in net.v[2:]:
         validator.copy_disk()
     blocks = [finalize(net, number) for number in range(10)]
-    for fault, validator in zip([Server.kill, Server.wipe, Server.wipe, Server.roll_back, Server.roll_back], net.v[:1] + net.v, strict=True):
+    faults = [Server.kill, Server.wipe, Server.wipe, Server.roll_back, Server.roll_back]
+    for fault, validator in zip(faults, net.v[:1] + net.v, strict=True):
         fault(validator)
         validator.start()
         wait_until_ready(validator)
