@@ -240,6 +240,15 @@ impl Gateway {
             return Err(Code::Unavailable.because("the chain's tip has just moved"));
         }
         // Of several lost blocks in a row, only the last one's id is known.
+        // Below a block that has not crossed, the name of a damaged file tells which block belongs there.
+        let is_fixed =
+            |missing: Tip| !ledger.loose.contains(&ledger.alive[&(missing.number + 1)].id);
+        if let Some(&id) = ledger.damaged.get(&(parent.number + 1))
+            && id != draft.id()
+            && ledger.missing().is_some_and(is_fixed)
+        {
+            return Err(lacks((parent.number + 1, id)));
+        }
         let is_other = |missing: &Tip| {
             missing.number == parent.number + 1
                 && missing.id != draft.id()

@@ -28,12 +28,20 @@ fn burst_ms(terms: &ChainInfo) -> u64 {
 impl Ledger {
     /// Call it before `terms` replace the last ones. A queue that a start finds may have spent the burst.
     pub(super) fn charge_inclusions(&mut self, terms: &ChainInfo, at: Instant) {
-        let blocks = match &self.terms {
-            Ok(last) => terms.included.number.saturating_sub(last.included.number),
-            Err(_) if self.alive.is_empty() => 0,
-            Err(_) => terms.burst.into(),
+        // A block may be final and gone before its inclusion is heard of, so the next stands for it.
+        let weight_ms = |number| match self.alive.range(number..).next() {
+            Some((_, it)) => lattice_relay::weight_ms(&terms.allowance, &it.header),
+            None => terms.interval_ms.into(),
         };
-        let spent_ms = self.rate.spent_ms(terms, at) + blocks * u64::from(terms.interval_ms);
+        let charge_ms = match &self.terms {
+            Ok(last) => {
+                let numbers = (last.included.number + 1..=terms.included.number).rev();
+                numbers.take(terms.burst as usize).map(weight_ms).fold(0, u64::saturating_add)
+            }
+            Err(_) if self.alive.is_empty() => 0,
+            Err(_) => burst_ms(terms),
+        };
+        let spent_ms = self.rate.spent_ms(terms, at).saturating_add(charge_ms);
         self.rate = Rate(Some((spent_ms, at)));
     }
 
@@ -44,7 +52,10 @@ impl Ledger {
         let waiting = self.alive.range(terms.included.number + 1..);
         let weights = waiting.map(|(_, it)| lattice_relay::weight_ms(&terms.allowance, &it.header));
         let due_ms = weights.fold(self.rate.spent_ms(terms, Instant::now()), u64::saturating_add);
-        let why = if self.alive.len() as u64 >= most {
+        let why = if self.gap().is_some() {
+            // The blocks above it wait only for the post that fills it.
+            return Ok(());
+        } else if self.alive.len() as u64 >= most {
             format!("{most} blocks are waiting to be final")
         } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(terms) - interval_ms {
             format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)

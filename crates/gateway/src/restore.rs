@@ -57,7 +57,7 @@ pub(crate) fn import(
     let known = [given.clone(), own, theirs];
     let is_its = |epoch: &ValidatorSet| owner.ends_with(&format!(" {} {chain}\n", epoch.hash()));
     if is_only_mail {
-        merge_mail(&source.join("mail"), &data.join("mail"), chain)?;
+        merge_mail(&source.join("mail"), &data.join("mail"), &known, chain)?;
     } else if known.iter().any(|newest| newest.ancestry().any(is_its)) {
         merge(paths, data)?;
         merge(entries(&newest.join("dead"))?, &locate(data, given)?.0.join("dead"))?;
@@ -79,8 +79,13 @@ pub(crate) fn import(
 }
 
 /// Only its letters show whose it is. So a mailbox counts only once a header has its root, and a tally never.
-fn merge_mail(source: &Path, target: &Path, chain: &ChainName) -> Result<(), DiskError> {
-    vet_letters(source, chain)?;
+fn merge_mail(
+    source: &Path,
+    target: &Path,
+    known: &[Arc<ValidatorSet>],
+    chain: &ChainName,
+) -> Result<(), DiskError> {
+    vet_letters(source, known, chain)?;
     let those = |names: &[&str]| {
         Vec::from_iter(names.iter().map(|name| source.join(name)).filter(|path| path.exists()))
     };
@@ -166,10 +171,7 @@ fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
         return write_twins(to, &twins);
     }
     let is_wanted = match fs::read(to) {
-        _ if !is_sound(from, &bytes) && is_a_blocks_name(from) => {
-            tracing::error!(path = %from.display(), "a damaged file of the backup is left out");
-            false
-        }
+        // Even a damaged file keeps its block's place.
         Err(error) if error.kind() == NotFound => true,
         own => !is_sound(to, &own.map_err(at(to))?) && is_sound(from, &bytes),
     };
@@ -196,7 +198,7 @@ fn a_backup_adds_what_is_lacking_and_replaces_nothing_sound() {
         (block(1), Some(&*sound), "damaged", Some(&*sound)),
         (block(2), Some("damaged"), &*sound, Some(&*sound)),
         (block(3), None, &*sound, Some(&*sound)),
-        (block(4), None, "damaged", None),
+        (block(4), None, "damaged", Some("damaged")), // Bug 1584.
         ("dead/imports".into(), None, "kept", Some("kept")), // Bug 1183.
         ("token".into(), Some("new"), "revoked", Some("new")),
     ];

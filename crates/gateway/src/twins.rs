@@ -118,7 +118,7 @@ impl Gateway {
         Ok(match parent {
             Some(parent) if parent.stage.is_dead() => false,
             // With another number of validators, each step would fetch a bundle.
-            Some(parent) if own.chunk_root == winner.chunk_root => {
+            Some(parent) if own.chunk_root == winner.chunk_root || winner.has_body_of(own) => {
                 match unless_expired(self.due_proof(parent.number).await)? {
                     Some(proof) => Box::pin(self.is_final_as(&parent.header, &proof)).await?,
                     None => false,

@@ -6,18 +6,36 @@ use crate::{
     leftovers::entries,
 };
 use lattice_mail::Letter;
-use lattice_protocol::{ChainName, encode};
-use std::{cmp::Reverse, path::Path};
+use lattice_protocol::{ChainName, ValidatorSet, encode};
+use std::{cmp::Reverse, path::Path, sync::Arc};
 
 /// Fails if the folder `mail` has a letter that `chain` has neither sent nor received.
-pub(crate) fn vet_letters(mail: &Path, chain: &ChainName) -> Result<(), DiskError> {
+pub(crate) fn vet_letters(
+    mail: &Path,
+    known: &[Arc<ValidatorSet>],
+    chain: &ChainName,
+) -> Result<(), DiskError> {
+    // Another network may have chains of the same names.
+    let is_forged = |letter: &Letter, to: &ChainName| {
+        let finality = &letter.source.finality;
+        let mut epochs = known.iter().flat_map(|it| it.ancestry());
+        epochs
+            .find(|it| it.epoch() == finality.epoch)
+            .is_some_and(|it| letter.verify(it, to).is_err())
+    };
     for path in entries(&mail.join("in"))? {
-        if read::<Letter>(&path)?.is_some_and(|it| !it.source.is_for(chain)) {
+        if read::<Letter>(&path)?
+            .is_some_and(|it| !it.source.is_for(chain) || is_forged(&it, chain))
+        {
             return Err(DiskError::ForeignLetter(path));
         }
     }
     for path in entries(&mail.join("out"))? {
-        if read::<Sent>(&path)?.iter().flatten().any(|(_, it)| it.sender() != chain) {
+        if read::<Sent>(&path)?
+            .iter()
+            .flatten()
+            .any(|(to, it)| it.sender() != chain || is_forged(it, to))
+        {
             return Err(DiskError::ForeignLetter(path));
         }
     }

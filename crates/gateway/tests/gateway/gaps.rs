@@ -163,3 +163,24 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
         assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
     }
 }
+
+/// Bugs 1581 and 1583.
+#[tokio::test]
+async fn two_damaged_blocks_keep_their_places_and_no_rate_keeps_them_out() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[]).await;
+    for (number, block) in (1..=2).zip(&blocks) {
+        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+    }
+    validators.chain.lock().allowance.interval_ms = 600_000;
+    let gateway = validators.gateway_on(disk, None).await;
+    waits_for(&gateway, "", &blocks[1]).await;
+    waits_for(&gateway, &format!("parent={ZEROS}"), &blocks[0]).await;
+    for (block, bundle) in blocks.iter().zip(BUNDLES) {
+        let [parent, head] = ["parent", "head"].map(|name| block[name].as_str().unwrap());
+        let query = format!("parent={parent}&head={head}");
+        let again =
+            async || Some(gateway.post_as_is(&query, bundle).await).filter(|it| it.0 != 503);
+        assert_eq!(until(again).await.1["id"], block["id"]);
+    }
+}

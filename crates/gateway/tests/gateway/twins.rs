@@ -97,6 +97,10 @@ async fn the_same_body_in_another_envelope_is_a_twin() {
     let mut repeat = Header { chunk_root: proof.genesis, ..proof.header.clone() };
     repeat.mail.as_mut().unwrap().time_ms += 1;
     assert!(client.is_twin(&repeat, &proof).await.unwrap());
+    // Bug 1580.
+    repeat.parent.0[0] ^= 1;
+    repeat.parent_head.0[0] ^= 1;
+    assert!(client.is_twin(&repeat, &proof).await.unwrap());
     repeat.mail.as_mut().unwrap().body = proof.genesis;
     assert!(!client.is_twin(&repeat, &proof).await.unwrap());
 }

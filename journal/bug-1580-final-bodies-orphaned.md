@@ -1,0 +1,6 @@
+# Bug 1580: After a failover, blocks whose bodies were final were called orphaned
+
+**Fixed.** The test of the gateway's fixes at 16a10202 found it. The first twin took one more message, so it left another head.
+
+Two blocks had the same body only if their parents' heads were equal. Now those may differ if the parents do, and the gateway then compares the parents. The library claims nothing of such a block.
+`the_same_body_in_another_envelope_is_a_twin` tests it.
