@@ -11,4 +11,4 @@ So is one whose letters fill its share, without the wait, or a flood from one se
 
 **The test** is the case `current_inbox`. **The cost** is a current read of each sender for each `/inbox`, and with `--senders all` of every chain. `/prepare` does not wait.
 
-**Its limit.** While validators give no list of chains, as during a change, `--senders all` checks only the senders that it has heard of. To answer 503 would let one chain's trial close every such inbox.
+Its first form had [bug 1588](bug-1588-the-inbox-of-all.md).

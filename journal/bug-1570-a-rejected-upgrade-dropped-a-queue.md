@@ -6,4 +6,4 @@
 
 **The fix.** That order is gone. Checking first would still have dropped them if the upload was cut short. An upload without room waits, and says how its owner can make some.
 
-**The test** is the case `spared_queue`. **The cost** is one more command, for a large module on an idle chain with a full quota.
+**The test** is the case `spared_queue`. **The cost** is one more command, for a large module on an idle chain with a full quota. The chain pays for that order too, which made the case's first form, with three uploads in seconds, wait for its debt.

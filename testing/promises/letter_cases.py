@@ -320,7 +320,15 @@ def current_inbox(net: Net) -> bool:
             assert peers["bank"].get("uncertain") or peers["bank"]["waiting"] == count, peers
     whole = {"bank": dict(received=0, waiting=6, ready=6, sent=0)}
     until("no doubt is left", lambda: all(it.insist("/inbox").json()["peers"] == whole for it in shops))
-    return True
+
+    net.step("in an outage, a sender that was never heard of may have sent (bug 1588)")
+    shop, mall = shops
+    mall.gateway.pause()
+    shop.make(sending([("mall", b"payment")]))
+    each(Server.kill, net.v[1:])
+    mall.gateway.resume()
+    inbox = mall.call("/inbox")
+    return inbox.status == 503 or "shop" in inbox.json()["peers"]
 
 
 def unfetched_partner(net: Net) -> bool:

@@ -3,7 +3,7 @@
 use super::Senders;
 use crate::{Gateway, questions::Care};
 use futures::future::join_all;
-use lattice_http::Code;
+use lattice_http::{Code, Problem};
 use lattice_protocol::ChainName;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -14,33 +14,24 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Gateway {
     /// Waits until the senders' blocks that are final now have been read. Gives those that have not.
-    pub(super) async fn unread_senders(&self) -> BTreeSet<ChainName> {
+    pub(super) async fn unread_senders(&self) -> Result<BTreeSet<ChainName>, Problem> {
         let unread = |(from, tip): (ChainName, Option<u64>)| async move {
             match tip {
                 Some(tip) if timeout(PATIENCE, self.is_read(&from, tip)).await == Ok(true) => None,
                 _ => Some(from),
             }
         };
-        let tips = self.senders_tips().await;
-        join_all(tips.into_iter().map(unread)).await.into_iter().flatten().collect()
+        let tips = self.senders_tips().await?;
+        Ok(join_all(tips.into_iter().map(unread)).await.into_iter().flatten().collect())
     }
 
     /// `None` for a sender whose newest block nobody proves.
-    async fn senders_tips(&self) -> Vec<(ChainName, Option<u64>)> {
-        let names = match &self.office.given().1 {
-            Senders::Only(names) => names.clone(),
-            Senders::All => {
-                if let Ok(all) = self.questions.client.certain_chains().await {
-                    return all
-                        .into_iter()
-                        .map(|(name, it)| (name, it.map(|it| it.finalized.number)))
-                        .collect();
-                }
-                // Nobody lists the chains while one has yet to arrive from the last epoch.
-                self.office.tallies.lock().keys().cloned().collect()
-            }
+    async fn senders_tips(&self) -> Result<Vec<(ChainName, Option<u64>)>, Problem> {
+        let Senders::Only(names) = &self.office.given().1 else {
+            let all = self.questions.client.certain_chains().await?.into_iter();
+            return Ok(all.map(|(name, it)| (name, it.map(|it| it.finalized.number))).collect());
         };
-        join_all(names.into_iter().map(|name| self.senders_tip(name))).await
+        Ok(join_all(names.clone().into_iter().map(|name| self.senders_tip(name))).await)
     }
 
     async fn senders_tip(&self, name: ChainName) -> (ChainName, Option<u64>) {

@@ -87,7 +87,7 @@ pub(super) async fn inbox(
     let end = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS));
     let read = gateway.across(|gateway| async move {
         let mut held = gateway.office.held.subscribe();
-        let mut unread = Box::pin(gateway.unread_senders()).await;
+        let mut unread = Box::pin(gateway.unread_senders()).await?;
         loop {
             let inbox = Box::pin(gateway.inbox(parent, &unread)).await?;
             if !inbox.messages.is_empty() || Instant::now() >= end {
@@ -95,7 +95,7 @@ pub(super) async fn inbox(
             }
             _ = timeout_at(end, held.changed()).await;
             if !unread.is_empty() {
-                unread = Box::pin(gateway.unread_senders()).await;
+                unread = Box::pin(gateway.unread_senders()).await?;
             }
         }
     });

@@ -191,7 +191,7 @@ fn an_offender_is_named_by_its_key_and_returns_only_with_a_pardon() {
 #[ignore = "long"]
 fn a_change_completes_while_half_of_each_epoch_run_version_2() {
     let site = &Site::new();
-    let mut old = network(site, 10_000);
+    let mut old = super::network_of_version(site, 2, 10_000);
     let id = submit(site);
     let start = |release, home: String| {
         site.start("restarted", &format!("{release} validator --config {home}/config.toml"))
@@ -200,7 +200,7 @@ fn a_change_completes_while_half_of_each_epoch_run_version_2() {
         validator.terminate();
         *validator = start("second", name.to_string());
     }
-    let plan = site.run(&plan(2, &["0", "1", "2", "3"], ""));
+    let plan = site.run(&plan(2, &["0", "1", "2", "3"], "").replacen("new", "second", 1));
     let mut new =
         [("second", "0"), ("second", "1"), ("new", "2"), ("new", "3")].map(|(release, name)| {
             let line = join(&plan, name, 2, &format!("--config {name}/config.toml"));
