@@ -5,7 +5,7 @@ from time import sleep
 import kept_mail_cases
 from acts import bring_back
 from net import Net, Server
-from postman import until
+from postman import Chain, until
 
 
 def begin(net: Net) -> None:
@@ -41,6 +41,20 @@ def replaced_by_readyz(net: Net) -> bool:
     served = sum(net.ask(net.v[0], f"/v1/blocks/{block}/bundle")["status"] == 200 for block in blocks)
     print(f"{served} of {len(blocks)} bundles are served")
     return served == len(blocks)
+
+
+def mailboxes_by_readyz(net: Net) -> bool:
+    """A validator that starts without an idle chain's mailbox is ready only once it has it again (bug 1590)."""
+    net.n = 4
+    net.found()
+    Chain(net, "bank", "").make(b"")
+    net.skip(0)  # A start takes every tip for idle.
+    bring_back(net.v)
+    kept, validator = kept_mail_cases.mailboxes(net.v[0]), net.v[0]
+    validator.lose("mailboxes")
+    validator.start()
+    wait_until_ready(validator)
+    return len(kept) == 1 and kept_mail_cases.mailboxes(validator) == kept
 
 
 def no_threads(net: Net) -> bool:
@@ -88,4 +102,4 @@ def has_retired(validator: Server) -> bool:
     return any(validator.data.glob("retired.*")) and not (validator.data / "log-blocks").exists()
 
 
-CASES = (replaced_by_readyz, no_threads, down_at_retirement, walled_in)
+CASES = (replaced_by_readyz, mailboxes_by_readyz, no_threads, down_at_retirement, walled_in)

@@ -19,6 +19,7 @@ mod predecessor;
 mod problems;
 mod reads;
 mod records;
+mod restored;
 mod stage_proof;
 mod trials;
 mod waiting;
@@ -57,6 +58,7 @@ struct Api {
     predecessor: predecessor::Predecessor,
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
+    restored: restored::Restored,
     trials: trials::Trials,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
@@ -133,6 +135,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         metrics,
         limits: Default::default(),
         idle_mailboxes: idle_mailboxes::IdleMailboxes::new(data.as_deref()),
+        restored: Default::default(),
         hand_ins: Default::default(),
         checking: Default::default(),
         header_checks: Default::default(),
