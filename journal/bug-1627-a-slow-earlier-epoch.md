@@ -4,7 +4,7 @@
 
 **The fix.** A listed block holds its place like one of the present epoch: until it is rebuilt, denied, posted again or forced. It no longer needs its parent to be here at the start.
 
-**What has no fix.** An epoch that is silent looks like one that is switched off, for which a gateway must not wait two days. Its lists get 10 s, where they had 3.
+**What is left.** An epoch that is silent looks like one that is switched off, for which a gateway must not wait two days. Its lists get 10 s, where they had 3.
 
 **The test** is the case `slow_earlier_epoch`, which failed before.
 

@@ -15,10 +15,10 @@ The search's five strategies had run only in the simulator. Their rules now live
 The two with hostile producers are only approximated: their blocks wait for parents that never come, and twelve chains stand for forty. [One page](promises-at-the-hand-over.md) has all the runs.
 
 **What is left.** Those networks have at most 19 validators, where there are no parcels, and a lap of hostile leaders is short. The drills do not show that each forgery reached the check that it aims at.
-CI plays none of the promise check's acts. The seeds' liars turn honest when a quorum needs them, and the search limits its hostile chains.
+The long tier plays eleven of the promise check's 62 acts. The seeds' liars turn honest when a quorum needs them, and the search limits its hostile chains.
 The drill's audit asks again after "unknown", and a drill [can date an acceptance late](changed-tests.md#the-time-of-acceptance-in-a-drill).
 
-**The tests** are in `sim/experiments`. `ci_plays_every_behaviour_on_real_processes` passes, and `ci_plays_the_long_plans_of_faults` is expected to fail.
+**The tests** are in `sim/experiments`. `ci_plays_every_behaviour_on_real_processes` and `ci_plays_the_long_plans_of_faults` pass, and `ci_plays_every_plan_of_faults` is expected to fail.
 
 **What it cost.** The drills take four minutes, and the five cases three to eight each.
 

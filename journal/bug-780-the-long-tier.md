@@ -17,3 +17,15 @@ Our guess is that the hurry ends a stalled view too soon for these faults to bit
 
 **A wrong idea.** To compare 754a8bc6 with 1cc2ade6 under equal conditions, we played `six-hundred-overloaded` on both at once, on 11 cores each. The 1,200 validators used up the machine's 32,768 process ids,
 and 75 and 105 of them ended for want of a thread. Accepted blocks waited 113 and 85 s, which says nothing about either commit.
+
+## The stalls are planted anew
+
+On a2351c27, three searches had found nothing after 3 to 16 CPU-minutes. The guess above was right for at least one: the hurry hides it. So both patches of the consensus now take the hurry out too, which the commit that had those bugs did not have.
+The late chain's patch now strikes after 2 s, and not 5. That makes all three easier to find. The limits and seeds are the same.
+
+| planted stall | found in run | the same strategy without the patch |
+|---|---|---|
+| a late chain is shut out | 2 | 6.4 s |
+| announcements are doubted | 8 | 5.3 s, and 8.5 s with only the hurry out |
+| entries go to two leaders | not in 20 CPU-minutes; the best gave 23.9 s | |
+| forged certificates are checked, unchanged | not in 8 CPU-minutes | |

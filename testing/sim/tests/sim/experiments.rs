@@ -64,3 +64,14 @@ fn ci_plays_the_long_plans_of_faults() {
     let steps = include_str!("../../../../.ci/run");
     assert!(steps.contains("testing/promises/check.py"), "CI plays no act");
 }
+
+/// Without names, the script plays them all. That takes hours.
+#[test]
+#[should_panic(expected = "CI leaves acts out")] // Open bug 49.
+fn ci_plays_every_plan_of_faults() {
+    let steps = include_str!("../../../../.ci/run");
+    assert!(
+        steps.lines().any(|it| it.ends_with("testing/promises/check.py")),
+        "CI leaves acts out"
+    );
+}
