@@ -69,10 +69,13 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [what-mail-removes](what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | **Load** | | |
 | [surplus-checks-and-a-slow-lead](surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
+| [the-registrars-bound](the-registrars-bound.md) | Small storms that take all that the registrar grants keep the 60 s, with room to spare. |  |
 | **Tests and reviews** | | |
+| [arguments-checked](arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
 | [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 | [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
 | [milder-checks](milder-checks.md) | The checks that had become milder by version 2, each read against its earlier form. |  |
+| [what-no-gateway-can-mend](what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
 
 ## The first round, up to commit f62fe12
 
@@ -308,7 +311,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
 | [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
 | [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
-| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
+| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | **fixed in part** |
 | [131](bug-131-repeat-of-a-lost-file.md) | A gateway said 200 to a repeat of a block whose file it had lost. | fixed |
 | [132](bug-132-a-rivals-child.md) | `wrong-parent` was said of a parent that had no child, and became final. | fixed |
 | [133](bug-133-parked-answers.md) | One lying validator parked 16 MiB in a gateway for each request that waited for a proof. | fixed |
@@ -370,7 +373,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | fixed |
 | [205](bug-205-another-validator-at-the-address.md) | `lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one. | fixed |
 | [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
-| [207](bug-207-ready-is-not-repaired.md) | The guide's advice on restoring backups lost every block since the backup. | fixed |
+| [207](bug-207-ready-is-not-repaired.md) | An operator or an orchestrator that replaced disks by `/readyz` lost every bundle. | fixed |
 | [208](bug-208-an-overtaken-cut.md) | A cut of memory that an upgrade overtook got honest validators banned. | fixed |
 | [209](bug-209-a-backups-record-of-a-drop.md) | A backup's record of a drop deleted a block that was posted again. | fixed |
 | [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | fixed |
@@ -399,7 +402,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
 | [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
 | [301](bug-301-an-undone-upgrade.md) | Undoing an upgrade drops queued blocks. | fixed |
-| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | fixed |
+| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | **fixed in part** |
 | [315](bug-315-failover-behind-a-balancer.md) | Behind a TCP balancer, a failover cost up to 16 minutes. | fixed |
 | [316](bug-316-a-silent-first-address.md) | A name's silent first address hid its working second one. | fixed |
 | [317](bug-317-an-outage-ends-event-sources.md) | A minute's outage ended every EventSource for good. | fixed |
@@ -477,7 +480,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1010](bug-1010-an-old-epoch-moves.md) | An old epoch was lost when its validators moved. | fixed |
 | [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
 | [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
-| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
+| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | **fixed in part** |
 | [1014](bug-1014-an-archive-gave-up.md) | After a long stop, an archive denied blocks that it held. | fixed |
 | [1015](bug-1015-an-upgrade-like-it.md) | `chain upgrade --from` exited with 0 although its order had lost. | fixed |
 | [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
@@ -503,7 +506,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | fixed |
 | [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | fixed |
 | [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | fixed |
-| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **open** |
+| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | fixed |
 | [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **fixed in part** |
 | [1152](bug-1152-a-fetch-for-every-view.md) | A validator that returns opens a fetch for every view that it missed. | fixed |
 | [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
@@ -525,11 +528,11 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1177](bug-1177-a-restore-revived-a-token.md) | Restoring a backup brought back a replaced token. | fixed |
 | [1180](bug-1180-a-false-twin.md) | A dropped block's child was called final. | fixed |
 | [1181](bug-1181-an-import-kept-an-old-mailbox.md) | An import kept an older mailbox. | fixed |
-| [1182](bug-1182-a-gap-in-a-crossing-queue.md) | A damaged file in a backup lost the queue above it. | **fixed in part** |
+| [1182](bug-1182-a-gap-in-a-crossing-queue.md) | A damaged file in a backup lost the queue above it. | fixed |
 | [1183](bug-1183-an-import-skipped-letters.md) | An import skipped the letters of a chain called "import…". | fixed |
 | [1184](bug-1184-an-import-lost-twins.md) | An import lost the old ids of twins. | fixed |
 | [1185](bug-1185-a-move-in-a-private-mesh.md) | `lattice move` refused a move within a private mesh. | fixed |
-| [1186](bug-1186-left-behind-by-id.md) | Servers still call a block final that a carry-over left behind. | **open** |
+| [1186](bug-1186-left-behind-by-id.md) | Servers still call a block final that a carry-over left behind. | fixed |
 | [1190](bug-1190-no-repeats-under-overload.md) | Validators that woke late never repeated a lost approval. | fixed |
 | [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
 | [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | fixed |
@@ -552,9 +555,97 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
 | [1362](bug-1362-busy-partner.md) | A busy partner kept `receive` from taking the payments of others. | fixed |
 | [1363](bug-1363-half-proven-mail.md) | One lost message held back a block's letters to other chains. | fixed |
-| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **open** |
-| [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | **open** |
+| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **fixed in part** |
+| [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | fixed |
 | [1410](bug-1410-an-orphan-revived.md) | A change of validators made an orphan's bundle final. | fixed |
-| [1411](bug-1411-a-live-backup.md) | A backup of a running gateway hid a block's letters. | **fixed in part** |
-| [1412](bug-1412-a-mailbox-denied.md) | An idle chain's mailbox is denied just after a change. | **open** |
-| [1413](bug-1413-an-idle-tip-denied.md) | A new disk denies an idle chain's newest block for a second. | **open** |
+| [1411](bug-1411-a-live-backup.md) | A backup of a running gateway hid a block's letters. | fixed |
+| [1412](bug-1412-a-mailbox-denied.md) | An idle chain's mailbox is denied just after a change. | fixed |
+| [1413](bug-1413-an-idle-tip-denied.md) | A new disk denies an idle chain's newest block for a second. | fixed |
+| [1500](bug-1500-an-unread-tip-expired.md) | An outage of reads deleted an idle tip's proof. | fixed |
+| [1501](bug-1501-heirlooms-uncounted.md) | `chunks_missing` was 0 without the inherited proofs. | fixed |
+| [1502](bug-1502-mailboxes-after-moves.md) | No mailbox was repaired once all validators had moved. | fixed |
+| [1520](bug-1520-orphaned-then-final.md) | A gateway called a block orphaned, and then final. | fixed |
+| [1521](bug-1521-a-twins-child.md) | A post on the old id of a live block got 409. | fixed |
+| [1522](bug-1522-a-crossing-forgot-the-tip.md) | After a change of validators, the repeat of a final block was called not taken. | fixed |
+| [1523](bug-1523-an-unfetched-partner.md) | `receive` said that no message waits, at a gateway that fetches none. | fixed |
+| [1524](bug-1524-a-repeat-with-mail.md) | A body that was prepared and posted again got 409. | fixed |
+| [1525](bug-1525-a-stale-inbox.md) | The inbox missed messages that were final. | fixed |
+| [1526](bug-1526-a-final-repeat.md) | After a failover, the repeat of a final bundle got 409. | fixed |
+| [1527](bug-1527-posts-held-up-a-crossing.md) | Posts kept a gateway from following a change of validators. | fixed |
+| [1528](bug-1528-a-message-before-a-lost-one.md) | A kept message could not be taken after a change of validators. | **fixed in part** |
+| [1529](bug-1529-too-old-and-revived.md) | A restart revived a block that was dropped as too old. | fixed |
+| [1540](bug-1540-a-second-join.md) | A second `change join` deleted the running validator's genesis. | fixed |
+| [1541](bug-1541-an-interrupted-import.md) | A gateway that was killed during an import never started again. | fixed |
+| [1542](bug-1542-below-a-lone-proof.md) | An archive gave up the blocks below a lone proof. | fixed |
+| [1543](bug-1543-an-import-forgot-old-ids.md) | An import left out the old ids of an earlier epoch's backup. | fixed |
+| [1544](bug-1544-a-damaged-genesis.md) | A backup did not mend a gateway's genesis or owner. | fixed |
+| [1545](bug-1545-a-bad-sector-in-an-archive.md) | An archive never fetched a block again that had a bad sector. | fixed |
+| [1546](bug-1546-an-old-epoch-cannot-call.md) | An old epoch that cannot call the new one never retires. | **open** |
+| [1547](bug-1547-a-foreign-backup.md) | Importing another chain's mail deleted untaken messages. | fixed |
+| [1548](bug-1548-a-mailbox-of-a-retired-epoch.md) | `chunks_missing` never became 0 after an upgrade. | fixed |
+| [1549](bug-1549-a-successor-that-nobody-finds.md) | A change completed although no client could find the new validators. | fixed |
+| [1550](bug-1550-a-carried-tip-without-a-header.md) | A carried-over idle chain could make no block under rules with messages. | fixed |
+| [1551](bug-1551-https-takes-a-serving-port.md) | A plan that turned HTTPS on took the running validator's port. | fixed |
+| [1560](bug-1560-limits-twice.md) | A second `chain limits` on a slowed chain was called incomplete. | **fixed in part** |
+| [1561](bug-1561-a-discounted-time-again.md) | `chain check` still printed a discounted time. | fixed |
+| [1562](bug-1562-a-gateway-without-workers.md) | A gateway that could start no worker stayed ready. | fixed |
+| [1563](bug-1563-a-removed-authority.md) | A removed authority stayed believed. | fixed |
+| [1570](bug-1570-a-rejected-upgrade-dropped-a-queue.md) | A rejected `chain upgrade --from` dropped queued blocks. | fixed |
+| [1571](bug-1571-a-block-freed-no-room.md) | After new limits, a block freed no room. | fixed |
+| [1572](bug-1572-replaced-rules-came-back.md) | A replaced module came back after 16 blocks under the new one. | **fixed in part** |
+| [1573](bug-1573-a-long-queue-after-a-change.md) | After a change of validators, an upgrade dropped the end of a long queue. | **fixed in part** |
+| [1574](bug-1574-an-overrun-quota.md) | An owner overran its module quota. | fixed |
+| [1575](bug-1575-a-named-start-floated.md) | A drop brought an upgrade before the block that its owner named. | fixed |
+| [1576](bug-1576-an-urgent-upgrade-was-rejected.md) | An urgent upgrade to a large module was rejected. | fixed |
+| [1580](bug-1580-final-bodies-orphaned.md) | After a failover, blocks whose bodies were final were called orphaned. | **fixed in part** |
+| [1581](bug-1581-a-gap-and-the-rate.md) | The limit on the queue refused the lost block that it waited for. | fixed |
+| [1582](bug-1582-another-networks-mail.md) | A backup of another network's mail was imported. | **fixed in part** |
+| [1583](bug-1583-two-damaged-blocks.md) | With two damaged blocks in a row, a gateway signed a sibling of the first. | **fixed in part** |
+| [1584](bug-1584-a-damaged-block-in-a-backup.md) | An import did not keep a damaged block's place. | fixed |
+| [1585](bug-1585-heavy-blocks-and-the-burst.md) | Blocks above their chain's mean still waited over a minute. | **fixed in part** |
+| [1586](bug-1586-prepare-by-new-rules.md) | A standby's `/prepare` refuses a stored body that then becomes final. | **open** |
+| [1587](bug-1587-another-envelope.md) | A post gets 200 for the same body with other messages. | **open** |
+| [1588](bug-1588-the-inbox-of-all.md) | With `--senders all`, the inbox left out a final message in an outage. | fixed |
+| [1589](bug-1589-an-expired-twin.md) | Once a proof has expired, a post on the old id of the final tip gets 409. | **open** |
+| [1590](bug-1590-ready-without-mailboxes.md) | `/readyz` passed without the idle chains' mailboxes. | fixed |
+| [1591](bug-1591-refusals-held-connections.md) | Refused reads held every connection of their address. | fixed |
+| [1600](bug-1600-a-trial-holds-up-a-change.md) | A trial holds up a change of validators. | **fixed in part** |
+| [1601](bug-1601-a-valid-block-lapses.md) | A valid block that overruns its time loses its place. | **open** |
+| [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **open** |
+| [1620](bug-1620-a-damaged-queued-block.md) | One damaged queued block kept a gateway from starting. | fixed |
+| [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | **fixed in part** |
+| [1622](bug-1622-refused-by-new-rules.md) | A standby refused a bundle that then became final. | **fixed in part** |
+| [1623](bug-1623-an-import-skipped-files.md) | An archive's import passed over files that it could not read. | fixed |
+| [1624](bug-1624-a-damaged-letter.md) | A repeated import got 200 and left a damaged letter on disk. | fixed |
+| [1625](bug-1625-holes-in-a-restore.md) | Five holes in the restoring of a gateway's backup. | fixed |
+| [1626](bug-1626-a-slow-block-after-a-restart.md) | A restarted gateway built on a block that it had dropped as too slow. | fixed |
+| [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | **fixed in part** |
+| [1628](bug-1628-a-token-for-all.md) | A gateway accepted a token file that any user could read. | fixed |
+| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waits for another chain's. | **open** |
+| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **open** |
+| [1640](bug-1640-an-old-orphan.md) | A liar could have an earlier epoch's orphan called `received`. | fixed |
+| [1641](bug-1641-status-in-an-outage.md) | `lattice status` printed an age from before its wait, and a gateway advised a risk. | fixed |
+| [1642](bug-1642-a-flood-of-posts.md) | Nothing limited the rate of posts. | fixed |
+| [1644](bug-1644-a-saved-mesh-address.md) | `change status --save` wrote a mover's loopback address. | fixed |
+| [1645](bug-1645-a-lapse-undoes-edits.md) | A lapse undid the edits of a configuration. | fixed |
+| [1646](bug-1646-a-plan-for-a-closed-epoch.md) | `ceremony plan --follows` took a closed epoch. | fixed |
+| [1647](bug-1647-the-doctors-compiler.md) | The doctor judged the compiler by its own process. | fixed |
+| [1648](bug-1648-signals-with-edited-urls.md) | Signals carried the URLs of an edited genesis. | fixed |
+| [1649](bug-1649-a-leavers-endorsement.md) | A leaver's `join` failed and left its endorsement. | fixed |
+| [1660](bug-1660-a-pending-block-without-room.md) | Repair said 0 without a pending block that had found no room. | fixed |
+| [1661](bug-1661-a-chunk-without-chains.md) | A network without chains had a chunk to restore. | fixed |
+| [1662](bug-1662-help-without-end.md) | One liar could keep 50 Mbit/s of every validator busy for good. | fixed |
+| [1664](bug-1664-no-thread-left.md) | A validator ended if its host could start no thread. | fixed |
+| [1665](bug-1665-down-at-retirement.md) | A validator that was down at retirement never ended. | fixed |
+| [1666](bug-1666-repair-yields-to-checks.md) | Under overload, the repair of a saved block waits up to 55 s longer. | **open** |
+| [1667](bug-1667-repair-on-a-thin-link.md) | On a thin link, repair gave up on chunks that were on their way. | fixed |
+| [1668](bug-1668-a-trial-without-chunks.md) | New disks in turn could leave a trial without chunks. | fixed |
+| [1680](bug-1680-a-fast-chain-never-catches-up.md) | After an outage, a fast chain that is far from its backers never catches up. | fixed |
+| [1700](bug-1700-a-watch-ends-at-a-change.md) | `lattice watch` exited with 1 when the validators changed. | fixed |
+| [1701](bug-1701-a-doctor-under-faults.md) | The doctor passed failing reads and stopped workers, and hung on a stalled disk. | fixed |
+| [1702](bug-1702-one-key-in-two-files.md) | `join` founded a validator again with another file of the same key. | fixed |
+| [1703](bug-1703-a-join-finds-its-own-port.md) | Just after a kill, `join` found its own port in use. | fixed |
+| [1704](bug-1704-a-message-in-flight.md) | `change withdraw` and `move` exited with 0 while an earlier message could still undo them. | **fixed in part** |
+| [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | **open** |
+| [1720](bug-1720-a-drill-switched-off-too-soon.md) | A drill blamed honest validators when an epoch retired. | fixed |
+| [1721](bug-1721-memory-that-seemed-to-leak.md) | A calm validator's memory kept growing. | fixed |
