@@ -665,15 +665,16 @@ Three tests demanded that the floor move at once after a stall of over a day, wh
 
 ## Who checked the changes since a2351c27
 
-A model that wrote none of them read every test that lost or changed a line. It ran none. No scenario, gate figure or golden value changed.
+A model that wrote none of them read every test that lost or changed a line, up to 30a85626. It ran none. No scenario, gate figure or golden value changed.
 
 | change | verdict | repair |
 |---|---|---|
-| The simulator and the consensus tests keep genesis version 2 | As strict for version 2, and **milder for the default.** Only the three seeds of `new_seeds_keep_every_promise` play version 3. The batches of seeds, the scenarios, the gate, the search, the fuzzers and all consensus tests do not. Yet version 3 changes the leaders after ten views, so a late validator disagrees on them. No simulated change goes from 2 to 3. | A batch with `--from 4294967296` in CI, and consensus tests of a late and a restarted validator under version 3. |
+| The simulator and the consensus tests keep genesis version 2 | As strict for version 2, and **milder for the default.** Only a batch of 96 seeds and the three of `new_seeds_keep_every_promise` play version 3. The scripted tests, the scenarios, the gate, the search, the fuzzers and all consensus tests do not. Yet version 3 changes the leaders after ten views, so a late validator disagrees on them. No simulated change goes from 2 to 3. | Consensus tests of a late and a restarted validator under version 3. |
 | Six tests in `machine/outgoing.rs`, one in `leaders.rs` and the golden tests keep version 2 | As strict. `queues.rs` and `first_leaders.rs` have the new rules. But nothing pins a state root or a plan of version 3, or shows that its *second* seed waits a period. | Golden values for version 3, and the test in `leaders.rs` under both. |
-| `mail_answers` | **Milder.** The same body in another envelope gets 200 where it got 409, even if it takes other messages. A repeat needs that (P114), and another head still gets 409. | The API's manual should tell a producer to name or compare the head. |
-| Bug 49's expected failure passes | **Milder.** It looks only for a script's name. The long tier plays 11 of 62 acts, and the README still lists the bug. | An expected failure that demands every act. |
-| Three planted stalls | Their limits are the same, but **the bugs are easier to find.** One strikes after 2 s and not 5. Two also remove the hurry, while their control keeps it, so a find may be due to that removal alone. | Replay each find with only the hurry removed. |
+| `mail_answers` | **Milder.** The same body in another envelope gets 200 where it got 409, even if it takes other messages. A repeat needs that (P114), and another head still gets 409. | That is [bug 1587](bug-1587-another-envelope.md). A post that takes other messages needs an expected failure. |
+| Three planted stalls | Their limits are the same, but **the bugs are easier to find.** One strikes after 2 s and not 5. Two also remove the hurry, while their control keeps it, so a find may be due to that removal alone. One was replayed by hand, and was not. The other is still not found. | Remove the hurry from their control too. |
+| `a_large_snapshot_arrives_over_a_thin_link` has relay blocks of 3 s, and was first committed with 20 ms | Size, link and limit are the same, but the pace is **milder,** and no reason is recorded. The older test keeps 20 ms. | Restore the pace, or record why it was wrong. |
+| `spared_queue` makes room by a second command, with a smaller first module | Milder than its first form, since bug 1570's fix took that convenience out. Stricter on rejected upgrades. | |
 | `liars_and_slow_machines_get_no_honest_chain_suspended` | As strict, as three tests. The old run keeps every check except that it reaches six callers, and two new runs must reach them. | |
 | The rule `errors` | Stricter: 429 and 503 never do for a final block's repeat. It excuses 500 only for such a repeat, within 15 s of an outage or of any trouble at that gateway. | |
 | The drill's retirement | As strict. Exits are still collected before the switch-off, and the audit's rules are the same. | |
@@ -682,9 +683,9 @@ A model that wrote none of them read every test that lost or changed a line. It 
 | `blackouts` waits for `synced`, and not for `/readyz` | As strict on voting and on data, within the same 60 s. `/readyz` now means more. Nobody had recorded this change. | |
 | `ten_blocks_a_second_catch_up…` plays 90 s, and was first committed with 60 | Milder than that first form, which no promise backs. A chain that falls behind still fails. It bounds only the last block's wait. | Also demand 60 s of every block. |
 | The checker allows a first epoch's beacon of height 0 under version 3 | As strict. A successor's is checked as before. | |
-| The expected failures of bugs 1150, 1182 and 1320 | Each went with a fix. 1150's is for version 3, and a test pins the rest. 1320's rest has a new one. | |
-| `crossings`, `crowds`, `every_order`, `upgrade`, `proxies_end_a_delivery…`, `chain_check_gives_no_time…` | Stricter. | |
-| `calls_losers_wrong`, `patiently`, `damaged_mail`, `overlaid_mailbox`, the slow snapshot, the schema's paths, the tokens' file modes | As strict. Only their set-up changed. | |
+| The expected failures of bugs 49, 1150, 1182 and 1320 | Each went with a fix. 1150's is for version 3, and a test pins the rest. The rests of 49 and 1320 have new ones. | |
+| `crossings`, `crowds`, `every_order`, `upgrade`, `current_inbox`, `proxies_end_a_delivery…`, `chain_check_gives_no_time…` | Stricter. | |
+| `calls_losers_wrong`, `patiently`, `damaged_mail`, `overlaid_mailbox`, the slow snapshot, the schema's paths, the tokens' files, the mixed change of version 2, bug 503's expected failure | As strict. Only their set-up changed. | |
 
 It also read the four earlier edits that only their author had.
 
