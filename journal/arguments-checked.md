@@ -1,6 +1,6 @@
 ---
 topic: "Tests and reviews"
-summary: "Most arguments that a bug has no fix hold, and six are only choices or claim too much."
+summary: "Most arguments that a bug has no fix hold, and five claim too much."
 ---
 
 # Arguments that a bug has no fix
@@ -12,7 +12,6 @@ Pages that changed since a2351c27 argue that some bugs have no fix, or break no 
 | bug | why | what is left to do |
 |---|---|---|
 | [1627](bug-1627-a-slow-earlier-epoch.md) | A silent epoch does look like one that is switched off. But operators must keep it on for 49 hours, so giving up after 10 s is a choice. A longer pause can cost a stored block its place. | Wait while that epoch is owed, and let `--force-block` end the wait. Until then it needs an expected failure. |
-| [1013](bug-1013-final-repeat-called-untaken.md) | A gateway cannot tell that it missed a block, but 500 would say just that. That the judges forbid it is no reason for a wrong answer. | Answer 500 to a post that names its parent in an outage, and change the judges. |
 | [9](bug-09-repairs-count.md) | The sum is right, but the share of the link that the registrar may grant is ours to choose. Nothing is lost meanwhile. | Under seven validators, grant at most half and repair with the rest. |
 | [85](bug-85-kept-too-long.md) | It holds if nearly all were off, as in its tests. The last section says "over a third", but the others then still have their monotonic clocks. | Narrow the claim. Going by their clocks has not been ruled out. |
 | [90](bug-90-doubt-for-a-day.md) | No rule of *repair* can end the doubt. But the page itself names a second round of saving that could, and which was not tried. | Say "no fix within this protocol". The same goes for [207](bug-207-ready-is-not-repaired.md). |
@@ -33,6 +32,7 @@ Pages that changed since a2351c27 argue that some bugs have no fix, or break no 
 | [1666](bug-1666-repair-yields-to-checks.md) | The certificate's signers hold the block without that validator. |
 | [What no gateway can mend](what-no-gateway-can-mend.md) | All three. A message that traps stalls no chain, so P114 holds, and a dead receiver looks like a slow one. `expired` and `dropped` claim no more than is known. |
 
-## This has no argument
+## These have no argument
 
-The rest of [502](bug-502-a-crossing-waited-for-denials.md) is a 503, and so no wrong answer. Nothing shows that it has no fix.
+- The rest of [502](bug-502-a-crossing-waited-for-denials.md) is a 503, and so no wrong answer. Nothing shows that it has no fix.
+- The rest of [1013](bug-1013-final-repeat-called-untaken.md) has a fix: 500 for a post that names its parent in an outage. That the judges forbid it is no reason for a wrong answer.
