@@ -1,0 +1,168 @@
+"""Cases on repeats after a failover, and on what else a gateway must not take. cases.py runs them."""
+
+import shutil
+import sys
+from time import sleep
+from typing import Any
+
+from acts import bring_back, each
+from gateway_cases import stage, update
+from kept_mail_cases import begin, wait_until_gone
+from net import Net, Server
+from postman import ZERO, Chain, sending, until
+
+CONTROL = "--control" in sys.argv
+
+
+def standby_of(net: Net, chain: str) -> Server:
+    shutil.copy(net.folder / "a.key", net.folder / "c.key")
+    standby: Server = net.gateway(chain, "c")
+    return standby
+
+
+def post(net: Net, gateway: Server, parent: str, number: int, query: str = "wait=final") -> Any:
+    def attempt() -> Any:
+        path = f"/v1/chains/a/blocks?parent={parent}&{query}"
+        answer = net.ask(gateway, path, b"\0\0payment %d" % number, timeout=70)
+        return answer["status"] not in (0, 202, 429, 500, 503) and answer
+
+    return until("the post is answered", attempt)
+
+
+def add_block(net: Net, gateway: Server, ids: list[str], query: str = "wait=final") -> None:
+    answer = post(net, gateway, ids[-1], len(ids), query)
+    assert answer["status"] == 200, answer
+    ids.append(answer["got"]["id"])
+
+
+def prepare_by_new_rules(net: Net) -> bool:
+    """A standby does not refuse, by new rules, a stored body that then becomes final (bug 1586)."""
+    begin(net, 86400)
+    shop = Chain(net, "shop", "", "--burst", 1, every_ms=20_000)
+    standby = standby_of(net, "shop")
+    parent, body = shop.make(b"first")["id"], b"\xff\0payment"  # Only the new rules refuse it.
+    block = shop.insist(f"/blocks?parent={parent}", shop.insist(f"/prepare?parent={parent}", body).body).json()["id"]
+    assert net.until_stored(shop.gateway, block)
+    shop.gateway.kill()
+    if not CONTROL:
+        update(net, "upgrade", "shop", net.module(1), "--key", "owner.key")
+    again = net.ask(standby, f"/v1/chains/shop/prepare?parent={parent}", body)["status"]
+    bring_back([shop.gateway])
+    ending = shop.insist(f"/v1/blocks/{block}?wait_ms=50000").json()["stage"]
+    print(f"the repeat got {again}, and then the block was {ending}")
+    return again in (200, 503) if ending == "final" else again in (422, 503)
+
+
+def same_body_other_messages(net: Net) -> bool:
+    """A bundle is called final only if it is the final one, with all the messages that it takes (bug 1587)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    bank.make(sending([("shop", b"pay 0"), ("shop", b"pay 1")]))
+    until("both are ready", lambda: shop.peer("bank").get("ready") == 2)
+    one = shop.insist(f"/prepare?parent={ZERO}&take=bank:1", b"").body
+    two = shop.insist(f"/prepare?parent={ZERO}&take=bank:2", b"another body" if CONTROL else b"").body
+    shop.insist(f"/blocks?parent={ZERO}&wait=final", one)
+    got = shop.call(f"/blocks?parent={ZERO}&wait=final", two)
+    print(f"the bundle that takes 2 got {got.status}, and the chain has taken {shop.peer('bank')['received']}")
+    return got.status == 409
+
+
+def post_on_an_expired_twin(net: Net) -> bool:
+    """Blocks that are final under other ids are not said to have lost once a proof has expired (bug 1589)."""
+    begin(net)
+    net.register("a", "--burst", 1, interval_ms=3_600_000)
+    gateway, standby, old = net.gateway("a"), standby_of(net, "a"), [ZERO]
+    add_block(net, gateway, old)
+    new = old.copy()
+    each(Server.kill, net.v)
+    for _ in range(3):
+        add_block(net, gateway, old, "current=false")
+    gateway.kill()
+    bring_back(net.v)
+    update(net, "limits", "a", "--key", "registrar.key", "--interval-ms", 3000)
+    update(net, "upgrade", "a", net.module(2), "--key", "owner.key")
+    for _ in range(2):
+        add_block(net, standby, new)
+    assert new[2] != old[2]
+    if not CONTROL:
+        wait_until_gone(net, "/v1/chains/a/final/2")
+    bring_back([gateway])
+    sleep(6)
+    stages = [stage(net, gateway, block) for block in old[2:]]
+    statuses = [post(net, gateway, old[3], 4)["status"]]
+    add_block(net, standby, new)
+    stages.append(stage(net, gateway, old[4]))
+    statuses.append(post(net, gateway, old[3], 4)["status"])
+    print(f"the old ids were called {stages}, and the posts got {statuses}")
+    return "orphaned" not in stages and set(statuses) <= {200, 410}
+
+
+def send_to_the_shop(net: Net, *payloads: bytes) -> tuple[Chain, Chain]:
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    bank.make(sending(("shop", payload) for payload in payloads))
+    letters = bank.gateway.data / "mail/out/1", shop.gateway.data / "mail/in/bank.0"
+    until("both have filed the letter", lambda: all(it.exists() for it in letters))
+    return bank, shop
+
+
+def another_networks_mail(net: Net) -> bool:
+    """A backup from a network whose chains have the same names replaces no letter (bug 1582)."""
+    (net.folder / "staging").mkdir()
+    staging = Net(net.folder / "staging", "staging")
+    try:
+        send_to_the_shop(staging, b"staging 0", b"staging 1")
+    finally:
+        staging.stop()
+    bank, shop = send_to_the_shop(net, b"real 0")
+    for ours, theirs in zip(net.gateways, staging.gateways, strict=True):
+        ours.kill()
+        shutil.copytree((ours if CONTROL else theirs).data / "mail", ours.data / "import/mail")
+        ours.start()
+        if not ours.whole():
+            print("refused:", ours.last_words())
+            shutil.rmtree(ours.data / "import")
+            bring_back([ours])
+    assert b"real 0" in bank.insist("/outbox/shop?after=0").body
+    bank.make(sending([("shop", b"real 1")]))
+    until("both are ready", lambda: shop.peer("bank").get("ready") == 2)
+    payloads = [bytes.fromhex(it["payload"]) for it in shop.insist("/inbox").json()["messages"]]
+    print("the inbox:", payloads)
+    shop.make(b"")
+    return payloads == [b"real 0", b"real 1"] and shop.peer("bank")["received"] == 2
+
+
+def heavy_blocks_in_a_minute(net: Net) -> bool:
+    """A block of five times its chain's mean is taken only if it waits at most a minute for the rate (bug 1585)."""
+    begin(net, 86400)
+    net.register("a", "--mean-bundle-bytes", 500_000, "--bundle-bytes", 2_500_000, "--burst", 16, interval_ms=6000)
+    gateway, parent = net.gateway("a"), ZERO
+    watchers: list[Any] = []
+    waits: list[int] = []
+
+    def watch(block: str, since: float) -> None:
+        until("it is final", lambda: stage(net, gateway, block) == "final", 300)
+        waits.append(round(net.now() - since))
+
+    end = net.now() + 60
+    while net.now() < end:
+        bundle = (b"\0\0%d" % len(watchers)).ljust(500_000 if CONTROL else 2_500_000)
+        answer = net.ask(gateway, f"/v1/chains/a/blocks?parent={parent}", bundle)
+        assert answer["status"] in (200, 429, 503), answer
+        if answer["status"] == 200:
+            parent = answer["got"]["id"]
+            watchers.append(net.thread(watch, parent, answer["t"]))
+        sleep(0.1 if answer["status"] == 200 else 1)
+    for watcher in watchers:
+        watcher.join()
+    print("seconds from 200 to final:", waits)
+    return len(waits) == len(watchers) and max(waits) <= 60
+
+
+CASES = (
+    prepare_by_new_rules,
+    same_body_other_messages,
+    post_on_an_expired_twin,
+    another_networks_mail,
+    heavy_blocks_in_a_minute,
+)
