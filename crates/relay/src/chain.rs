@@ -3,7 +3,7 @@
 use crate::{
     Registered, Upload,
     lapses::Lapses,
-    outgoing::Outgoing,
+    outgoing::{FIRM_STAMP, Outgoing},
     shared::{Commit, Shared, write},
     starts::Start,
 };
@@ -267,5 +267,6 @@ impl Commit for Chain {
         );
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
+        outgoing.iter().filter(|it| it.stamp >= FIRM_STAMP).for_each(|it| write(out, &it.stamp));
     }
 }

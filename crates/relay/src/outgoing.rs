@@ -15,6 +15,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 /// In version 2, a chain that includes no block for this much longer than an interval has none queued.
 const QUIET_MS: u64 = 60_000;
 
+/// Stamps from here on are version 3's, and count in the state's root. Version 2 leaves its own out.
+pub(crate) const FIRM_STAMP: u64 = 1 << 62;
+
 /// Whether only an order that names a block can take a queued block's rules away.
 pub(crate) fn keeps_queues(validator_set: &ValidatorSet) -> bool {
     validator_set.has_version(3)
@@ -92,7 +95,7 @@ impl Chain {
             return self.end_outgoing(start, |_| true);
         }
         let orders = self.sequence.saturating_add(self.registrar_sequence);
-        let stamp = if keeps_queues(validator_set) { orders } else { steady_ms };
+        let stamp = if keeps_queues(validator_set) { FIRM_STAMP | orders } else { steady_ms };
         let spans = Vec::from_iter(self.spans(start..=self.queue_end(), stamp));
         self.outgoing.extend(spans);
     }
@@ -268,5 +271,37 @@ impl Chain {
     fn outgoing_exceeds_quota(&self) -> bool {
         let bytes = self.outgoing_bytes();
         bytes > 0 && self.vet_quota(self.module_bytes() + bytes).is_err()
+    }
+}
+
+/// Bug 1722. Only the root vouches for a snapshot.
+#[cfg(test)]
+mod tests {
+    use crate::{
+        Chain,
+        shared::Commit,
+        testing::{Net, chain},
+    };
+
+    fn a_stamp_counts_in_the_root(version: u8) {
+        let net = Net::of_version(version, 4, 1);
+        let mut chain = Chain::clone(net.state.chain(&chain(0)).unwrap());
+        chain.spare(&net.validator_set, 1, true, 1000);
+        let (digest, stamp) = (chain.digest(), chain.outgoing[0].stamp);
+        for forged in [stamp + 1, 7] {
+            chain.outgoing[0].stamp = forged;
+            assert_ne!(chain.digest(), digest, "a liar can change it");
+        }
+    }
+
+    #[test]
+    fn a_stamp_counts_in_the_root_under_version_3() {
+        a_stamp_counts_in_the_root(3);
+    }
+
+    #[test]
+    #[should_panic(expected = "a liar can change it")] // Open bug 1722.
+    fn a_stamp_counts_in_the_root_under_version_2() {
+        a_stamp_counts_in_the_root(2);
     }
 }

@@ -1,6 +1,6 @@
 //! Where later rules start, and how that follows the included tip back after a drop.
 
-use crate::{Chain, Registered};
+use crate::{Chain, Registered, outgoing::FIRM_STAMP};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{FROM_NEXT, ValidatorSet};
 use std::{io, sync::Arc};
@@ -64,7 +64,7 @@ impl Chain {
         let sinking = Vec::from_iter(self.upgrades.iter().filter(sinks).cloned());
         let Some((highest, _)) = sinking.last() else { return };
         // A sibling may have been signed before the order.
-        let displaced = Vec::from_iter(self.spans(next..=highest.number - 1, 0));
+        let displaced = Vec::from_iter(self.spans(next..=highest.number - 1, FIRM_STAMP));
         for (old, rules) in sinking {
             // New limits must not bring their module forward, past the block that its owner named.
             let before =
