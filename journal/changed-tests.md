@@ -694,3 +694,7 @@ It also read the four earlier edits that only their author had.
 | `doors` | As strict. A gateway now makes its own token, so only `--no-token` reaches that refusal. |
 | `retires` | Stricter. The excused time can only shrink. |
 | `ageing`, `freeing` | Stricter. They mark a tip's read with `over=False`, and the rule asks only whether that key is there, so it does demand 200. |
+
+## On a fast core
+
+`a_block_that_overruns_its_time_is_turned_away` failed, also on a2351c27: its block took under the 39 ms that any block may take, so it overran nothing. It now does twice the work, and demands the same answers.

@@ -361,7 +361,26 @@ def restart_after_moves(net: Net) -> bool:
     return bool(until("the mailbox is back", lambda: mailboxes(net.v[0]), 30) == mailboxes(net.v[1]))
 
 
+def genesis_after_more_moves(net: Net) -> bool:
+    """A gateway goes by a current genesis although it remembers older moves (P118; bug 1740)."""
+    begin(net)
+    gateway = Chain(net, "bank", "").gateway
+    for _ in range(2):
+        for server in net.v:
+            move(net, server)
+            assert server.whole()
+            sleep(4)
+        sleep(11)  # A running gateway has then asked for the last move.
+        gateway.kill()
+    genesis = json.loads(Path(net.genesis).read_text())
+    for member, server in zip(genesis["validators"], net.v, strict=True):
+        member["api"] = f"http://{net.host}:{server.port}"
+    Path(net.genesis).write_text(json.dumps(genesis))
+    gateway.start()
+    return bool(gateway.whole(30))
+
+
 CASES = (
     *(every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum),
-    *(anchor_in_a_mailbox, message_before_a_lost_one, restart_after_moves),
+    *(anchor_in_a_mailbox, message_before_a_lost_one, restart_after_moves, genesis_after_more_moves),
 )

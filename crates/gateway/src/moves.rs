@@ -13,6 +13,10 @@ const ROUNDS_BETWEEN_ASKS: u32 = 10;
 /// They are signed, so a damaged or a foreign file is as good as none.
 pub(super) async fn recall(client: &Client, folder: &Path) {
     let (client, path) = (client.clone(), folder.join(FILE));
+    if path.exists() {
+        // The genesis may be newer than the file, and afterwards nobody calls its addresses.
+        client.learn_locations().await;
+    }
     let read = move || decode(unsealed(&std::fs::read(path).ok()?)?).ok();
     blocking(move || client.note_locations(read().unwrap_or_default())).await;
 }
