@@ -649,3 +649,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | **open** |
 | [1720](bug-1720-a-drill-switched-off-too-soon.md) | A drill blamed honest validators when an epoch retired. | fixed |
 | [1721](bug-1721-memory-that-seemed-to-leak.md) | A calm validator's memory kept growing. | fixed |
+| [1722](bug-1722-a-stamp-outside-the-root.md) | The state's root leaves out a field that a rule reads. | **fixed in part** |
+| [1740](bug-1740-remembered-moves.md) | A gateway's remembered moves overrode a current genesis. | fixed |
+| [1741](bug-1741-old-moves-replayed.md) | A liar's replay of old moves sends a gateway to dead addresses. | **open** |
+| [1742](bug-1742-moves-after-a-restore.md) | A restored gateway calls the validators before it recalls their moves. | **open** |
+| [1743](bug-1743-moves-after-a-crossing.md) | A gateway that has crossed does not ask the old validators for moves. | **open** |
