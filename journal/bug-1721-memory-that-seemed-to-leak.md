@@ -5,9 +5,9 @@
 We ran four validators of a2351c27 for two hours, with a retention of 60 s and five blocks a second, half of them of 100 kB. One had jemalloc preloaded, for its sampled profile of the heap.
 Their two cores were crowded by other work for much of the first 70 minutes. The figures are in MB, from one run.
 
-| minute | 5 | 21 | 41 | 73 | 101 | 111 |
+| minute | 5 | 21 | 41 | 73 | 101 | 121 |
 |---|---|---|---|---|---|---|
-| resident, with glibc | 41 | 55 | 78 | 87 | 88 | 88 |
+| resident, with glibc | 41 | 55 | 78 | 87 | 88 | 90 |
 | resident, with jemalloc | 38 | 38 | 38 | 44 | 42 | 43 |
 
 The live heap was 21 MB in the first profile, and between 23 and 26 in the last hour. Only the holder's list of paid blocks still grew, and that ends at 16,384 entries. The median wait was 0.4 s at both ends, and no post failed.

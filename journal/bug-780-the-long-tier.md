@@ -27,5 +27,5 @@ The late chain's patch now strikes after 2 s, and not 5. That makes all three ea
 |---|---|---|
 | a late chain is shut out | 2 | 6.4 s |
 | announcements are doubted | 8 | 5.3 s, and 8.5 s with only the hurry out |
-| entries go to two leaders | not in 20 CPU-minutes; the best gave 23.9 s | |
+| entries go to two leaders | not in 60 CPU-minutes; run 241 gave 36.1 s | |
 | forged certificates are checked, unchanged | not in 8 CPU-minutes | |

@@ -698,3 +698,10 @@ It also read the four earlier edits that only their author had.
 ## On a fast core
 
 `a_block_that_overruns_its_time_is_turned_away` failed, also on a2351c27: its block took under the 39 ms that any block may take, so it overran nothing. It now does twice the work, and demands the same answers.
+
+## After the gateway's fixes were merged
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| The case `imported_proof` | Since bug 1528's fix the receiver renews this proof by itself, from the mailbox that validators keep. They now lose that first. | Only the import can renew it, as before. No assertion changed. |
+| `a_gateway_builds_on_no_block_that_only_liars_vouch_for` | Its stand-ins ignored the nonce, so the gateway never learned its tip, and the test took over four minutes. They now sign it. | The posts now reach the liars' answers. No assertion changed. |

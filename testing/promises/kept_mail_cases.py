@@ -94,7 +94,9 @@ def imported_proof(net: Net) -> bool:
     until("it is on the receiver's disk", (shop.gateway.data / "mail/in/bank.0").exists)
     shop.gateway.kill()
     outlast(net, bank.make(b"it sends nothing"))
-    bring_back([shop.gateway])
+    # With the sender's mailbox, the receiver would renew the proof by itself.
+    each(Server.lose, net.v, "mailboxes")
+    bring_back([*net.v, shop.gateway])
     change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
     until("the old proof no longer counts", lambda: shop.peer("bank")["ready"] == 0)
     sleep(2)  # The two gateways read the time apart.

@@ -53,12 +53,12 @@ pub fn a_block_that_overruns_its_time_is_turned_away(net: &Devnet, chain: &str) 
     let (gateway, key) = (net.gateway(chain), net.key(chain));
     let rules = net.file("slow.wasm", &toy::module(6));
     // A fast core burns the usual fuel within the 39 ms that any block may take.
-    let registrar = text(&net.notice["registrar"]);
-    net.prints(&["chain", "limits", chain, "--key", registrar, "--fuel=2000000000", "--from=1"]);
+    let (registrar, fuel) = (text(&net.notice["registrar"]), "--fuel=2000000000");
+    net.prints(&["chain", "limits", chain, "--key", registrar, fuel, "--from=1"]);
     net.prints(&["chain", "upgrade", chain, &rules, "--key", key, "--from=1"]);
     let bundle = 48_000_000_u32.to_le_bytes();
     let file = net.file("slow.bundle", &bundle);
-    let cpu_ms = net.json(&["chain", "check", &rules, &file])["cpu_ms"].as_u64().unwrap();
+    let cpu_ms = net.json(&["chain", "check", &rules, &file, fuel])["cpu_ms"].as_u64().unwrap();
     assert!((40..800).contains(&cpu_ms), "{cpu_ms} ms");
 
     let block = post(gateway, chain, "current=true&wait=final", &bundle).json();
