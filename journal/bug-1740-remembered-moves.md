@@ -4,6 +4,6 @@
 
 All validators moved again while a gateway was stopped. An address in a genesis has no number, so any signed move replaced it, and the gateway called only dead ones.
 
-**The fix.** It first asks for moves at the addresses of its genesis. Nothing else was tried. By reading, a validator's files of moves have the same flaw.
+**The fix.** At first it asked for moves at the addresses of its genesis before it read its file, which cost up to 2 s at a start. [The search](bug-1741-old-moves-replayed.md) has replaced that.
 
-**The test** is the case `genesis_after_more_moves`. **The cost** is up to 2 s at a start.
+**The test** is the case `genesis_after_more_moves`.

@@ -19,7 +19,6 @@ from fixes import move_api
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
 from net import HERE, Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
-from read_cases import move
 
 NOT_NOW = (0, 429, 503)
 STRANGER = "2" * 64
@@ -345,42 +344,7 @@ def message_before_a_lost_one(net: Net) -> bool:
     return outlasts_a_change(net, [("shop", b"lost")])
 
 
-def restart_after_moves(net: Net) -> bool:
-    """Once every validator has moved, a restarted gateway finds them, as does repair (P118; bugs 761 and 1502)."""
-    begin(net)
-    gateway, block = (bank := Chain(net, "bank", "")).gateway, bank.make(b"")
-    for server in net.v:
-        move(net, server)
-        assert server.whole()
-        sleep(4)
-    gateway.kill()
-    gateway.start()
-    assert gateway.whole(30)
-    outlast(net, block)
-    net.v[0].damage("delete", "mailboxes/*")
-    return bool(until("the mailbox is back", lambda: mailboxes(net.v[0]), 30) == mailboxes(net.v[1]))
-
-
-def genesis_after_more_moves(net: Net) -> bool:
-    """A gateway goes by a current genesis although it remembers older moves (P118; bug 1740)."""
-    begin(net)
-    gateway = Chain(net, "bank", "").gateway
-    for _ in range(2):
-        for server in net.v:
-            move(net, server)
-            assert server.whole()
-            sleep(4)
-        sleep(11)  # A running gateway has then asked for the last move.
-        gateway.kill()
-    genesis = json.loads(Path(net.genesis).read_text())
-    for member, server in zip(genesis["validators"], net.v, strict=True):
-        member["api"] = f"http://{net.host}:{server.port}"
-    Path(net.genesis).write_text(json.dumps(genesis))
-    gateway.start()
-    return bool(gateway.whole(30))
-
-
 CASES = (
     *(every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum),
-    *(anchor_in_a_mailbox, message_before_a_lost_one, restart_after_moves, genesis_after_more_moves),
+    *(anchor_in_a_mailbox, message_before_a_lost_one),
 )

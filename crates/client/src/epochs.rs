@@ -41,6 +41,14 @@ impl Client {
         client
     }
 
+    /// As [`Self::of_past`], for this epoch wherever this client finds it.
+    pub(crate) fn as_past(&self) -> Self {
+        let mut client = Self::of_past(self.validator_set().clone());
+        Arc::get_mut(&mut client.0).expect("it has no clone yet").locations =
+            self.0.locations.clone();
+        client
+    }
+
     /// The part of a query that spares a proof the links which this client has.
     pub(crate) fn since(&self) -> String {
         match self.validator_set().epoch() {
@@ -164,15 +172,15 @@ impl Client {
     pub async fn successor_at(&self, hash: Digest, apis: &[String]) -> Result<Self, Error> {
         if let Some(next) = self.next_from(&connections::pool_for(apis), apis, "", hash, apis).await
         {
-            return Ok(self.after(next));
+            return Ok(Self::new(next));
         }
         // All may have moved since they were endorsed. This epoch's validators follow them.
         let own = self.at_known_locations().genesis().apis();
         if let Some(next) = self.next_from(&self.0.reads, &own, "?later=true", hash, apis).await {
-            let next = self.after(next);
+            let next = Self::new(next);
             // The first round can only bring this epoch's word, which may be a liar's.
             if next.learn_locations().await || next.learn_locations().await {
-                return Ok(self.after(next.at_known_locations()));
+                return Ok(next);
             }
         }
         let why = format!("no validator of the next epoch gives its genesis {hash} in this format");

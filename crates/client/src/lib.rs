@@ -27,6 +27,7 @@ mod recency;
 mod remote;
 mod resolver;
 mod rules;
+mod search;
 mod sizes;
 mod stages;
 mod status;

@@ -1,31 +1,30 @@
-//! Finding the validators that have moved since the genesis. Each signs its own location, so any other can
-//! pass that on.
+//! Where the validators are that have moved since the genesis. Each signs its own location, so any other
+//! can pass that on.
 
 use crate::{
-    Client, Error, blocking,
-    remote::{carry, parse, read},
+    Client, Error,
     resolver::{Resolver, host_of, spelled_ip},
 };
-use futures::{StreamExt, future::OptionFuture, stream};
 use lattice_names::Reach;
-use lattice_protocol::{Genesis, Location, MAX_VALIDATORS, Signed, ValidatorIndex, ValidatorSet};
-use reqwest::{Method, Url};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout};
-
-const ASK_AGAIN: Duration = Duration::from_secs(2);
-const ASKED_AT_ONCE: usize = 3;
-const MOST_BYTES: usize = MAX_VALIDATORS << 10;
+use lattice_protocol::{Genesis, Location, Signed, ValidatorIndex, ValidatorSet};
+use rand::seq::{IteratorRandom, SliceRandom};
+use reqwest::Url;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Locations {
-    /// The epoch before, whose validators follow these moves for as long as they run.
     forebear: Option<Client>,
-    are_ignored: bool,
+    pub are_ignored: bool,
     pub known: BTreeMap<ValidatorIndex, Location>,
     /// The same as they were signed, for passing on.
     signed: BTreeMap<ValidatorIndex, Signed<Location>>,
-    asked: Option<Instant>,
+    /// The URLs that moves have replaced. Each takes a higher number, so they are few.
+    left: BTreeMap<ValidatorIndex, BTreeSet<String>>,
+    pub asked: Option<Instant>,
     reach: Option<Arc<Reach>>,
     mesh_reach: Option<Arc<Reach>>,
 }
@@ -38,55 +37,32 @@ impl Client {
         client
     }
 
-    /// A client of the `successor`, which also asks this epoch where its validators have moved.
-    pub fn after(&self, successor: Arc<ValidatorSet>) -> Self {
-        let (client, forebear) = (Self::new(successor), Self::new(self.at_known_locations()));
-        client.0.locations.lock().forebear = Some(forebear);
-        client
+    /// The epoch before, whose validators follow these moves for as long as they run.
+    pub(crate) fn forebear(&self) -> Option<Self> {
+        let keys = self.validator_set().predecessor()?;
+        Some(self.0.locations.lock().forebear.get_or_insert_with(|| Self::new(keys)).clone())
     }
 
-    /// A validator does not answer, and may have moved.
-    pub(crate) fn look_for_movers(&self) {
-        let Locations { asked, are_ignored, .. } = &mut *self.0.locations.lock();
-        if !*are_ignored && asked.is_none_or(|at| at.elapsed() >= ASK_AGAIN) {
-            *asked = Some(Instant::now());
-            let client = self.clone();
-            tokio::spawn(async move { client.learn_locations().await });
+    /// The URL at which this validator is called, without a slash at its end.
+    pub(crate) fn api_of(&self, at: ValidatorIndex) -> String {
+        let moved = &self.0.locations.lock().known;
+        let first = self.validator_set().member(at).map(|it| &it.api);
+        let api = moved.get(&at).map(|it| &it.api).or(first);
+        api.map_or("", |api| api.trim_end_matches('/')).into()
+    }
+
+    /// For each mover its URL in the genesis, and one other that it has left, at random. With all of
+    /// them, a liar could crowd the honest ones' out.
+    pub(crate) fn former_apis(&self) -> Vec<String> {
+        let (locations, mut all) = (self.0.locations.lock(), Vec::new());
+        for (at, now) in &locations.known {
+            let first = self.validator_set().member(*at).map(|it| &it.api);
+            let other = locations.left.get(at).and_then(|it| it.iter().choose(&mut rand::rng()));
+            let both = first.into_iter().chain(other).filter(|api| **api != now.api);
+            all.extend(both.map(|api| api.trim_end_matches('/').to_owned()));
         }
-    }
-
-    /// Takes what the first validator to answer knows, and gives up soon. A liar can leave locations out.
-    /// Returns whether any has answered.
-    pub async fn learn_locations(&self) -> bool {
-        let forebear = self.0.locations.lock().forebear.clone();
-        let earlier =
-            OptionFuture::from(forebear.as_ref().map(|it| self.learn_from(it, "later=true&")));
-        tokio::join!(self.learn_from(self, ""), self.learn_from_heir(), earlier).0
-    }
-
-    pub(crate) async fn learn_from_heir(&self) {
-        if let Some(heir) = &self.0.heir {
-            self.learn_from(heir, "earlier=true&").await;
-        }
-    }
-
-    async fn learn_from(&self, source: &Self, query: &str) -> bool {
-        let known = Location::digest_of(self.0.locations.lock().signed.values().map(|it| &it.body));
-        let path = &format!("/v1/change/locations?{query}known={known}");
-        let ask = |at| async move {
-            let answer =
-                carry(&source.0.reads, source.request(Method::GET, at, path)).await.ok()?;
-            parse::<Vec<Signed<Location>>>(&read(answer, MOST_BYTES).await.ok()?).ok()
-        };
-        let answers =
-            stream::iter(source.some(usize::MAX)).map(ask).buffer_unordered(ASKED_AT_ONCE);
-        let mut answers = answers.filter_map(std::future::ready);
-        let Ok(Some(all)) = timeout(ASK_AGAIN, answers.next()).await else { return false };
-        if !all.is_empty() {
-            let client = self.clone();
-            blocking(move || client.note_locations(all)).await;
-        }
-        true
+        all.shuffle(&mut rand::rng());
+        all
     }
 
     /// Takes those that are new, up to the first that is forged.
@@ -111,7 +87,9 @@ impl Client {
             let mut locations = self.0.locations.lock();
             if is_new(&locations.known, &body) {
                 locations.signed.insert(body.validator, signed);
-                locations.known.insert(body.validator, body);
+                if let Some(old) = locations.known.insert(body.validator, body) {
+                    locations.left.entry(old.validator).or_default().insert(old.api);
+                }
             }
         }
     }
@@ -161,7 +139,8 @@ impl Client {
         self.at_known_locations()
     }
 
-    pub(crate) fn at_known_locations(&self) -> Arc<ValidatorSet> {
+    /// The same without a look.
+    pub fn at_known_locations(&self) -> Arc<ValidatorSet> {
         let known = self.0.locations.lock().known.clone().into_iter();
         self.validator_set().at(known.map(|(index, it)| (index, (it.address, it.api))))
     }
@@ -178,7 +157,7 @@ fn a_mover_chooses_no_path_and_clients_that_are_apart_follow_together() {
     let follow = |number, api: &str| {
         let place = Location { validator: 1, number, address: "b:1".into(), api: api.into() };
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
-        apart.request(Method::POST, 1, "/v1/hand-in").build().unwrap().url().to_string()
+        apart.request(reqwest::Method::POST, 1, "/v1/hand-in").build().unwrap().url().to_string()
     };
     assert_eq!(follow(1, "http://b:2/relay/"), "http://b:2/relay/v1/hand-in");
     assert_eq!(follow(2, "http://c/"), "http://c/v1/hand-in");
@@ -197,7 +176,7 @@ fn a_mover_in_a_public_network_has_nobody_call_their_own_machine() {
         let api = format!("http://{host}:8080");
         let place = Location { validator: 1, number, address: "b:1".into(), api };
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
-        let request = client.request(Method::GET, 1, "/healthz").build().unwrap();
+        let request = client.request(reqwest::Method::GET, 1, "/healthz").build().unwrap();
         assert_eq!(request.url().as_str(), "http://203.0.113.1/healthz");
     }
 }

@@ -99,7 +99,7 @@ impl Client {
                 () = sleep(pause) => pause = LONGEST_PAUSE.min(pause + pause / 4),
             }
         };
-        let asking = Self::of_past(self.validator_set().clone());
+        let asking = self.as_past();
         let (losers, twins) = Default::default();
         Crossing { client: self, asking, has_chain, final_number, losers, twins }
     }

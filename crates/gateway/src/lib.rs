@@ -141,11 +141,14 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     restore::gather_deaths(&data, &folder, &found)?;
     restore::gather_twins(&data, &folder)?;
+    let (first, mut tasks) = (client.clone(), tokio::task::JoinSet::new());
     let (client, given) = match found.epoch().cmp(&validator_set.epoch()) {
         Ordering::Less => (Client::new(found), Some(client)),
         _ if found.hash() == validator_set.hash() => (client, None),
         _ => (Client::new(found), None),
     };
+    moves::recall(&client, &folder).await;
+    tasks.spawn(moves::trace(first, client.clone()));
     let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
     let (folders, key) = ((folder, archive.transpose()?), SigningKey::new(&producer));
     let given = match given {
@@ -207,7 +210,6 @@ async fn open(
     let (network, name, data) = (validator_set.clone(), chain.clone(), folder.clone());
     let (mut disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     disk.archive = archive;
-    moves::recall(&client, &folder).await;
     let epoch = crossing::Epoch::in_folder(&folder)?;
     let ledger =
         Ledger::resume(found, validator_set.params()).with_loose_blocks(&epoch.twins.borrow());

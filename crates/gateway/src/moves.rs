@@ -13,12 +13,22 @@ const ROUNDS_BETWEEN_ASKS: u32 = 10;
 /// They are signed, so a damaged or a foreign file is as good as none.
 pub(super) async fn recall(client: &Client, folder: &Path) {
     let (client, path) = (client.clone(), folder.join(FILE));
-    if path.exists() {
-        // The genesis may be newer than the file, and afterwards nobody calls its addresses.
-        client.learn_locations().await;
-    }
     let read = move || decode(unsealed(&std::fs::read(path).ok()?)?).ok();
     blocking(move || client.note_locations(read().unwrap_or_default())).await;
+}
+
+/// Until `client` has reached its epoch, tells it what a command would find with the `given` genesis.
+/// That may be of any earlier epoch, and have newer addresses than the disk.
+pub(super) async fn trace(given: Client, client: Client) -> Infallible {
+    let ask = async |at| client.status(at).await.map(drop);
+    while given.validator_set().epoch() < client.validator_set().epoch()
+        && client.agreed(client.certain(), &ask).await.is_err()
+    {
+        let (client, found) = (client.clone(), given.clone().newest().await.locations());
+        blocking(move || client.note_locations(found)).await;
+        tokio::time::sleep(2 * PAUSE).await;
+    }
+    std::future::pending().await
 }
 
 impl Gateway {

@@ -135,8 +135,9 @@ pub(crate) async fn find_heir(
     let (peers, moved) = (own.clone(), state.locations().values().cloned().collect());
     let restore = move || {
         peers.note_locations(moved);
-        let (genesis, moved) = read::<Option<(Genesis, _)>>(&kept?)?;
-        let heir = peers.after(ValidatorSet::new(genesis).ok().filter(|it| it.hash() == hash)?);
+        let (mut genesis, moved) = read::<Option<(Genesis, _)>>(&kept?)?;
+        genesis.follows.as_mut()?.predecessor_apis = peers.at_known_locations().genesis().apis();
+        let heir = Client::new(ValidatorSet::new(genesis).ok().filter(|it| it.hash() == hash)?);
         heir.note_locations(moved);
         Some(heir)
     };
