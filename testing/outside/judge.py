@@ -28,6 +28,12 @@ def promise(number):
     return lambda check: CHECKS.setdefault(number, check)
 
 
+def is_in_doubt(h, event):
+    """In an outage a gateway may not know a parent's child. Only 500 says so, since 503 means "not taken"."""
+    names_parent = event["status"] == 500 and "/blocks?" in event["path"] and "parent=" in event["path"]
+    return names_parent and event["retry_after"] and not h.undisturbed(event, SETTLED_S)
+
+
 def brief(event):
     said = event.get("error") or event.get("got") or ""
     return f"{event['at']} at {event['t0']}-{event['t']} s, {event['path']}: {event['status']} {said!s:.300}"
@@ -371,7 +377,7 @@ def floods_are_held_to_their_rate(h, verify):
 def errors_are_problem_documents(h, verify):
     for e in h.http:
         if e["status"] >= 400 and e["path"] != "/readyz":
-            if "problem+json" not in e["type"] or "code" not in e["got"] or e["status"] == 500:
+            if "problem+json" not in e["type"] or "code" not in e["got"] or e["status"] == 500 and not is_in_doubt(h, e):
                 yield f"a bad error: {brief(e)}"
         if e["status"] in (429, 503) and not e["retry_after"]:
             yield f"no Retry-After: {brief(e)}"

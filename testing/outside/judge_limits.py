@@ -6,7 +6,7 @@ import math
 import re
 
 import rules
-from judge import STALE_S, WINDOW, brief, need, promise
+from judge import STALE_S, WINDOW, brief, is_in_doubt, need, promise
 from owners import FORBIDDEN
 from taps import AHEAD
 
@@ -105,7 +105,7 @@ def a_suspension_stops_a_chain_and_loses_nothing(h, verify):
             yield f"it is not suspended: {brief(e)}"
     for e in posts:
         # A post may repeat one that was taken just before.
-        if surely(e, STALE_S) and e["status"] not in (0, 403, 503):
+        if surely(e, STALE_S) and e["status"] not in (0, 403, 503) and not is_in_doubt(h, e):
             yield f"it is suspended: {brief(e)}"
         if e["status"] in (200, 202) and h.of["finished"] and e["got"]["id"] not in h.finals:
             yield f"taken, but never final: {brief(e)}"

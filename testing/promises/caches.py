@@ -16,7 +16,7 @@ def post(net: Net, data: bytes, parent: str, wait: str = "", tries: int = 60) ->
     """The block's id, if the gateway takes it."""
     for _ in range(tries):
         answer = net.ask(net.gateways[0], f"/v1/chains/a/blocks?parent={parent}{wait}", b"\0\0" + data)
-        if answer["status"] not in (0, 429, 503):
+        if answer["status"] and not answer["retry_after"]:
             break
         sleep(0.3)
     return answer["got"]["id"] if answer["status"] in (200, 202) else None

@@ -8,15 +8,16 @@ from typing import Any
 from acts import bring_back, each
 from gateway_cases import stage, update
 from kept_mail_cases import begin, wait_until_gone
+from letter_cases import queue
 from net import Net, Server
 from postman import ZERO, Chain, sending, until
 
 CONTROL = "--control" in sys.argv
 
 
-def standby_of(net: Net, chain: str) -> Server:
+def standby_of(net: Net, chain: str, *options: str) -> Server:
     shutil.copy(net.folder / "a.key", net.folder / "c.key")
-    standby: Server = net.gateway(chain, "c")
+    standby: Server = net.gateway(chain, "c", list(options))
     return standby
 
 
@@ -61,10 +62,53 @@ def same_body_other_messages(net: Net) -> bool:
     until("both are ready", lambda: shop.peer("bank").get("ready") == 2)
     one = shop.insist(f"/prepare?parent={ZERO}&take=bank:1", b"").body
     two = shop.insist(f"/prepare?parent={ZERO}&take=bank:2", b"another body" if CONTROL else b"").body
-    shop.insist(f"/blocks?parent={ZERO}&wait=final", one)
-    got = shop.call(f"/blocks?parent={ZERO}&wait=final", two)
-    print(f"the bundle that takes 2 got {got.status}, and the chain has taken {shop.peer('bank')['received']}")
-    return got.status == 409
+    until("time has passed", lambda: shop.insist(f"/prepare?parent={ZERO}&take=bank:1", b"").body != one)
+    later, free = (shop.insist(f"/prepare?parent={ZERO}{take}", b"").body for take in ("&take=bank:1", ""))
+    path = f"/blocks?parent={ZERO}&wait=final"
+    first = shop.insist(path, one).json()["id"]
+    assert [shop.insist(path, it).json()["id"] for it in (later, free)] == [first, first]  # Bug 1524.
+    shop.insist(path, two, 409, "wrong-parent" if CONTROL else "wrong-mail")
+    shop.insist(path, free.replace(b"pay 1", b"pay 9"), 409, "wrong-mail")
+    shop.insist(f"{path}&head={ZERO}", free, 409, "wrong-mail")
+    return shop.insist(f"/prepare?parent={ZERO}&take=bank:2", b"").body == one and shop.peer("bank")["received"] == 1
+
+
+def prepare_in_an_outage(net: Net) -> bool:
+    """A gateway that has not heard of a final body does not refuse it for its own queued rival (bug 1921)."""
+    begin(net, 86400)
+    shop = Chain(net, "shop", "")
+    shop.make(b"first")
+    made = shop.insist("/prepare", b"a rival")
+    each(Server.pause, net.v)
+    query = f"parent={made.headers['lattice-parent']}"
+    shop.insist(f"/blocks?{query}&current=false", made.body)
+    until("it knows of the outage", lambda: net.ask(shop.gateway, "/readyz")["status"] == 503)
+    return shop.call(f"/prepare?{query}", b"it may be final").status == 503
+
+
+def twins_with_other_messages(net: Net) -> bool:
+    """Bodies that a standby has made final, with one more message, are final under their first ids too (bug 1580)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank", "--burst", 1, every_ms=3_600_000)
+    first, standby = shop.gateway, standby_of(net, "shop", "--senders", "bank")
+    old, bodies = [shop.make(b"first")["id"]], [b"pay %d" % number for number in range(4)]
+    for body in bodies:
+        old.append(queue(shop, old[-1], body))
+    each(Server.kill, [first, *net.v])
+    bring_back(net.v)
+    shop.gateway = standby
+    bank.make(sending([("shop", b"news")]))
+    until("it is ready", lambda: shop.peer("bank").get("ready"))
+    update(net, "limits", "shop", "--key", "registrar.key", "--interval-ms", 200)
+    new = old[:1]
+    for body in bodies:
+        new.append(shop.make(body, f"parent={new[-1]}")["id"])
+    assert new[1] != old[1]
+    bring_back([first])
+    shop.gateway = first
+    until("its queue has ended", lambda: not list(first.data.glob("queue/*")))
+    said = [shop.insist(f"/v1/blocks/{block}").json()["id"] for block in old]
+    return said == new and [queue(shop, *pair) for pair in zip(old, bodies, strict=False)] == new[1:]
 
 
 def post_on_an_expired_twin(net: Net) -> bool:
@@ -162,6 +206,8 @@ def heavy_blocks_in_a_minute(net: Net) -> bool:
 CASES = (
     prepare_by_new_rules,
     same_body_other_messages,
+    prepare_in_an_outage,
+    twins_with_other_messages,
     post_on_an_expired_twin,
     another_networks_mail,
     heavy_blocks_in_a_minute,

@@ -16,7 +16,7 @@ CONTROL = "--control" in sys.argv
 def post(net: Net, gateway: Server, data: bytes, query: str) -> dict[str, Any]:
     deadline = net.now() + 60
     path = f"/v1/chains/a/blocks?{query}"
-    while (answer := net.ask(gateway, path, b"\0\0" + data))["status"] in (0, 429, 503) and net.now() < deadline:
+    while (not (answer := net.ask(gateway, path, b"\0\0" + data))["status"] or answer["retry_after"]) and net.now() < deadline:
         sleep(0.3)
     return dict(answer["got"] or {})
 

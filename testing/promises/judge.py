@@ -513,8 +513,8 @@ def errors(h):
     for e in h.http:
         if e["status"] >= 400 and not (e["got"] or {}).get("code") or e["status"] in (429, 503) and not e["retry_after"]:
             yield f"no problem document, or no Retry-After: {show(e)}"
-        # In an outage a gateway may not know a final block again. Only 500 says so, since 503 means "not taken".
-        is_in_doubt = "repeats" in e and not h.settled(e)
+        # In an outage a gateway may not know a parent's child. Only 500 says so, since 503 means "not taken".
+        is_in_doubt = e["status"] == 500 and "/blocks?" in e["path"] and "parent=" in e["path"] and e["retry_after"] and not h.settled(e)
         if e["status"] == 500 and not is_in_doubt and not h.troubled(e["at"], e["t0"] - 1, e["t"], "disk", "down", "lost"):
             yield f"internal error: {show(e)}"
         if e["status"] in (429, 503) and "repeats" in e:

@@ -213,8 +213,7 @@ def mail_answers(net):
     stranger.make(body), evil.make(sending([("b", b"!"), ("b", b"after")]))
     unposted, first = a.insist("/prepare?time_ms=5", body).body, a.make(body)
     assert a.make(body, f"parent={ZERO}")["id"] == first["id"]
-    assert a.insist(f"/blocks?parent={ZERO}", unposted).json()["id"] == first["id"]  # Bug 1524.
-    a.insist(f"/blocks?parent={ZERO}&head={ZERO}", unposted, 409, "with the same body")
+    a.insist(f"/blocks?parent={ZERO}", unposted, 409, "with the same body")
     a.insist(f"/prepare?parent={ZERO}", b"another", 409, "wrong-parent")
     a.insist("/blocks", unposted, 409, "prepared for another parent")
     a.insist("/blocks", body, 409, "must be prepared first"), b.insist("/blocks", body, 422, "must be prepared first")

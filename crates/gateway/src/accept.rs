@@ -5,7 +5,9 @@ use super::{
     ledger::{Ledger, disk_fails, lacks, terms_are_old},
     mail::has_body_of,
     parents::{doubt, leads_elsewhere},
+    repeats::in_doubt,
     twins::Fate,
+    wishes::{Wishes, has_another_envelope},
 };
 use bytes::Bytes;
 use lattice_client::{Draft, Work, blocking, describes};
@@ -25,13 +27,6 @@ pub(super) const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
 const DENIAL_TIME: Duration = Duration::from_secs(2);
 
-/// Refusals that a chain update or a new tip can undo.
-const BY_TERMS: [Code; 5] =
-    [Code::UnknownProducer, Code::Suspended, Code::TooLarge, Code::InvalidBlock, Code::TooSlow];
-
-/// Those that the same bundle may not get under other rules.
-const BY_RULES: [Code; 3] = [Code::TooLarge, Code::InvalidBlock, Code::TooSlow];
-
 #[derive(Clone)]
 pub(super) struct Post {
     pub bundle: Bytes,
@@ -43,8 +38,9 @@ pub(super) struct Post {
     pub current: Option<bool>,
     /// What it is, if the look that it waited for has brought no news.
     pub prepared: Option<Draft>,
-    /// Whether its parent has been found, and is not below the final tip.
-    pub is_placed: bool,
+    /// Whether its parent has been found above the final tip, and is not known here.
+    pub is_on_a_stray: bool,
+    pub wishes: Wishes,
 }
 
 impl Post {
@@ -56,18 +52,15 @@ impl Post {
     }
 
     /// The same, if it was prepared again and has got another envelope.
-    fn has_body_of(&self, header: &Header) -> bool {
-        self.head.is_none_or(|head| head == header.head) && has_body_of(header, &self.bundle)
+    pub fn stands_for(&self, header: &Header) -> bool {
+        self.head.is_none_or(|head| head == header.head)
+            && self.wishes.are_met(&self.bundle, header)
     }
-}
 
-/// A 429 or 503 would promise that the block is not taken.
-pub(super) fn in_doubt(why: &Problem, parent: BlockId) -> Problem {
-    Code::Internal.because(format!(
-        "{}, and an earlier post may have brought this block: post it again with parent={parent}",
-        why.detail
-    ))
-    .retry_in(1000)
+    /// Whether this block has its bundle or its body, whatever else its poster has asked for.
+    pub fn has_contents_of(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
+        has_body_of(header, &self.bundle) || describes(validator_set, header, &self.bundle)
+    }
 }
 
 impl Gateway {
@@ -84,56 +77,18 @@ impl Gateway {
     }
 
     /// Must not be cancelled: the disk and the ledger change together.
-    pub(super) async fn accept(self: &Arc<Self>, mut post: Post) -> Result<BlockStatus, Problem> {
-        match self.decide_surely(&mut post).await {
-            Err(problem) if problem.code.is_passing() => self.unless_taken(problem, post).await,
+    pub(super) async fn accept(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
+        match self.decide_surely(post).await {
+            Err(problem) if problem.code.is_passing() => {
+                self.unless_taken(problem, post.clone()).await
+            }
             answer => answer,
         }
     }
 
-    /// The answer to a post that is turned away before its bundle is looked at.
-    pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
-        let ledger = self.ledger.borrow();
-        let has_child =
-            |&id: &BlockId| !ledger.taken_children(id).is_empty() || ledger.may_lack_child_of(id);
-        match parent.filter(has_child) {
-            Some(parent) if problem.code.is_passing() => in_doubt(&problem, parent),
-            _ => problem,
-        }
-    }
-
-    /// A queued or final block stays whatever keeps new ones out, so its repeat is never called untaken.
-    async fn unless_taken(&self, problem: Problem, post: Post) -> Result<BlockStatus, Problem> {
-        let Some(parent) = post.parent else { return Err(problem) };
-        let (children, may_lack_child) = {
-            let ledger = self.ledger.borrow();
-            (ledger.taken_children(parent), ledger.may_lack_child_of(parent))
-        };
-        let validator_set = self.client.validator_set().clone();
-        let is_placed = post.is_placed;
-        let is_same =
-            move |header: &Header| post.repeats(&validator_set, header) || post.has_body_of(header);
-        let Some(child) = blocking(move || children.into_iter().find(is_same)).await else {
-            return Err(if may_lack_child && !is_placed {
-                in_doubt(&problem, parent)
-            } else {
-                problem
-            });
-        };
-        let header = child.clone();
-        let is_kept = self.on_disk(move |disk| disk.confirm(&header)).await.is_ok();
-        let ledger = self.ledger.borrow();
-        // Its stage may be out of date, if its burial is held up or its number is final.
-        let goes_on = is_kept && ledger.disk_faults == 0 && ledger.final_number() < child.number;
-        let is_sure = goes_on || ledger.queued(child.id()).is_none();
-        let status = ledger.status(child.id()).filter(|_| is_sure);
-        status.ok_or_else(|| in_doubt(&problem, child.parent))
-    }
-
     /// Anybody may have the producer's key, so a post takes a current look unless it has waived that.
-    /// A refusal is a promise, and its poster may just have changed the terms, so that always takes one.
     async fn decide_surely(self: &Arc<Self>, post: &mut Post) -> Result<BlockStatus, Problem> {
-        // In an outage a new block gets 503 whatever the tip is.
+        // In an outage a new block is turned away whatever the tip is.
         if post.current.unwrap_or_else(|| self.ledger.borrow().freshness.is_moving()) {
             let prepared = async { Ok(self.prepare(post).await) };
             post.prepared = tokio::try_join!(self.confirm(post.arrived), prepared)?.1;
@@ -141,16 +96,18 @@ impl Gateway {
             // Another producer may just have had it included.
             let _ = self.confirm(post.arrived).await;
         }
-        let is_current = self.ledger.borrow().freshness.is_current_for(post.arrived);
-        let answer = match self.decide(post).await {
-            Err(refusal) if !is_current && BY_TERMS.contains(&refusal.code) => {
-                self.confirm(post.arrived).await?;
-                self.decide(post).await
-            }
-            answer => answer,
-        };
-        if answer.as_ref().is_err_and(|refusal| BY_RULES.contains(&refusal.code))
-            && self.finds_under_outgoing_rules(post).await?
+        let is_current = self.ledger.borrow().may_refuse(post.parent, post.arrived);
+        let mut answer = self.decide(post).await;
+        if let Err(refusal) = &answer
+            && !is_current
+            && self.looks_again(refusal, post.arrived).await?
+        {
+            answer = self.decide(post).await;
+        }
+        let own = post.clone();
+        let is_it = move |set: &ValidatorSet, header: &Header| own.has_contents_of(set, header);
+        if let Err(refusal) = &answer
+            && self.finds_stored(refusal, post.parent, is_it).await?
         {
             return self.decide(post).await;
         }
@@ -185,12 +142,14 @@ impl Gateway {
         };
         let (terms, is_sure) = {
             let ledger = self.ledger.borrow();
-            let has_looked =
-                post.current == Some(false) || ledger.freshness.is_current_for(post.arrived);
-            (ledger.terms.clone()?, ledger.freshness.is_sure() && has_looked)
+            (ledger.terms.clone()?, ledger.is_sure_for(post))
         };
         let parent = self.parent(&terms, post.parent).await?;
-        post.is_placed = parent.number >= self.ledger.borrow().final_number();
+        post.parent = post.parent.and(Some(parent.id));
+        post.is_on_a_stray = {
+            let ledger = self.ledger.borrow();
+            parent.number > ledger.final_number() && !ledger.knows(parent.id)
+        };
         let post = post.clone();
         // A rival's child may have the next number. Until that is final, the parent may still win.
         let is_in_the_way =
@@ -308,18 +267,24 @@ impl Gateway {
         let bundle = post.bundle.clone();
         self.restore_mail(&child, &bundle).await?;
         let compare = move || match post.repeats(&validator_set, &header) {
-            _ if header.parent != parent.id => (false, false, false),
             true => (true, true, true),
-            false => (false, post.has_body_of(&header), has_body_of(&header, &post.bundle)),
+            false => (
+                describes(&validator_set, &header, &post.bundle),
+                post.stands_for(&header),
+                has_body_of(&header, &post.bundle),
+            ),
         };
         let (has_its_bundle, is_same, has_its_body) = blocking(compare).await;
+        if child.parent != parent.id && (has_its_bundle || has_its_body) {
+            return Err(self.unless_a_twin(parent.id).await);
+        }
         if is_same {
             return self
                 .keep(terms, &child.header, has_its_bundle.then_some(bundle))
                 .await
                 .map(|()| child);
         }
-        let same = if has_its_body { ", with the same body" } else { "" };
+        let same = if has_its_bundle { ", with the same bundle and another head" } else { "" };
         let BlockStatus { number, id, stage, .. } = child;
         // The post may repeat the rival.
         if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
@@ -327,6 +292,9 @@ impl Gateway {
         }
         if self.ledger.borrow().doomed.contains(&id) {
             self.ledger.borrow().has_no_doomed_block()?;
+        }
+        if has_its_body && !has_its_bundle {
+            return Err(has_another_envelope(&child.header));
         }
         let taken =
             format!("that would fork the chain: its block {number} is {id}, now {stage}{same}");

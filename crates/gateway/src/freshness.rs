@@ -12,6 +12,7 @@ pub(super) const CONFIRM_TIME: Duration = Duration::from_secs(5);
 
 pub(super) struct Freshness {
     pub height: u64,
+    began: Instant,
     /// When that height was heard of.
     heard_at: Option<Instant>,
     /// Without a new height for so long, the network counts as unable to finalize.
@@ -26,7 +27,8 @@ impl Freshness {
         // A poll that is held to its end, another that fails, and two leaders who do.
         let patience_ms = 6000 + 2 * u64::from(params.block_time_ms + params.leader_timeout_ms);
         let patience = Duration::from_millis(patience_ms);
-        Self { height: 0, heard_at: None, patience, current_at: None, doubted_at: None }
+        let began = Instant::now();
+        Self { height: 0, began, heard_at: None, patience, current_at: None, doubted_at: None }
     }
 
     /// Returns whether the height is new.
@@ -44,6 +46,11 @@ impl Freshness {
 
     pub fn silence(&self) -> Duration {
         self.heard_at.map_or(Duration::MAX, |at| at.elapsed())
+    }
+
+    /// The same, but since the gateway's start at most.
+    pub fn outage(&self) -> Duration {
+        self.silence().min(self.began.elapsed())
     }
 
     pub fn is_moving(&self) -> bool {

@@ -162,33 +162,10 @@ impl Ledger {
         queued.filter(|header| Some(header.parent) == parent).cloned().collect()
     }
 
-    fn final_child(&self, parent: BlockId) -> Option<&Header> {
+    pub fn final_child(&self, parent: BlockId) -> Option<&Header> {
         let chain = &self.terms.as_ref().ok()?.name;
         let finals = self.proofs.iter().filter(|proof| proof.ruling.kind == RulingKind::Final);
         finals.map(|proof| &proof.header).find(|it| it.parent == parent && it.chain == *chain)
-    }
-
-    /// The children that are known to be final, or are queued.
-    pub fn taken_children(&self, parent: BlockId) -> Vec<Header> {
-        let queued = self.queued_children(Some(parent));
-        self.final_child(parent).cloned().into_iter().chain(queued).collect()
-    }
-
-    /// Whether `parent` may lie below the final tip or be its twin, with a child that is not known
-    /// here as its own.
-    pub fn may_lack_child_of(&self, parent: BlockId) -> bool {
-        let is_below = |tip: Tip| {
-            let lies_below = |it: BlockStatus| {
-                it.number < tip.number || it.number == tip.number && !it.stage.is_dead()
-            };
-            tip.id != parent && self.status(parent).is_none_or(lies_below)
-        };
-        // An empty disk knows no tip until the network has answered.
-        let is_strange = || {
-            self.status(parent).is_none_or(|it| matches!(it.stage, Stage::Expired | Stage::Dropped))
-                && self.taken_children(parent).is_empty()
-        };
-        self.finalized.map_or_else(is_strange, is_below) && self.final_child(parent).is_none()
     }
 
     /// Its own blocks with this number, queued or ended.
@@ -330,7 +307,7 @@ impl Ledger {
         self.terms.as_ref().is_ok_and(is_tip) || self.status(id).is_some()
     }
 
-    /// Whether waiting would tell a post no more. In an outage its answer is 503 whatever the terms are.
+    /// Whether waiting would tell a post no more. In an outage it is turned away whatever the terms are.
     pub fn is_settled(&self) -> bool {
         self.terms.as_ref().is_ok_and(|terms| self.newest(terms).is_some())
             && (self.freshness.is_sure() || !self.freshness.is_moving())
@@ -353,7 +330,7 @@ impl Ledger {
     }
 
     /// The newest block on the relay chain, unless that is one of those alive here.
-    fn foundation(&self, terms: &ChainInfo) -> Tip {
+    pub fn foundation(&self, terms: &ChainInfo) -> Tip {
         let finalized = self.final_tip(terms);
         let included = terms.included;
         let foreign = included.number > finalized.number && self.is_foreign(included.id);

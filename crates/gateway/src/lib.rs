@@ -25,11 +25,13 @@ mod questions;
 mod rate;
 mod reads;
 mod recover;
+mod repeats;
 mod restore;
 mod rounds;
 mod routes;
 mod rules;
 mod twins;
+mod wishes;
 
 pub use disk::{DiskError, vet_format};
 pub use founding::found;
@@ -92,6 +94,7 @@ struct Gateway {
     key: SigningKey,
     disk: Arc<Disk>,
     office: Arc<mail::Office>,
+    wishes: wishes::Wishes,
     room: server::metrics::DiskMetrics,
     ledger: watch::Sender<Ledger>,
     /// Readers reach the network only through this.
@@ -221,6 +224,7 @@ async fn open(
         key,
         disk: Arc::new(disk),
         office: earlier.map(|it| it.office.clone()).unwrap_or_default(),
+        wishes: earlier.map(|it| it.wishes.clone()).unwrap_or_default(),
         room: server::metrics::DiskMetrics::watch(folder),
         ledger: watch::Sender::new(ledger),
         turn: earlier.map(|it| it.turn.clone()).unwrap_or_default(),

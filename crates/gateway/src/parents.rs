@@ -73,7 +73,9 @@ impl Gateway {
                 Err(Code::WrongParent.because(format!("the parent is {dead}")))
             }
             // The final tip was looked for above.
-            Stage::Expired if status.number >= finalized.number => Err(leads_elsewhere()),
+            Stage::Expired if status.number >= finalized.number => {
+                Err(self.unless_a_twin(id).await)
+            }
             _ => Ok(status.header.tip()),
         }
     }

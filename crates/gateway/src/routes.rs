@@ -2,8 +2,10 @@
 
 use super::{
     Gateway,
-    accept::{Post, in_doubt},
+    accept::Post,
     crossing::{Newest, as_asked},
+    repeats::in_doubt,
+    wishes::has_another_envelope,
 };
 use axum::{
     Extension, Json, Router,
@@ -36,7 +38,7 @@ use utoipa::{
 const START_TIME: Duration = Duration::from_secs(5);
 /// How long a post waits to hear that an outage is over.
 const LOOK_TIME: Duration = Duration::from_millis(500);
-/// How long a post that may repeat a final block waits for the network, before it is left in doubt.
+/// For so much of an outage, a post that may be a repeat waits for the network. Then it is left in doubt.
 const OUTAGE_TIME: Duration = Duration::from_secs(20);
 const DEFAULT_WAIT_MS: u64 = 60_000;
 const LONGEST_WAIT_MS: u64 = 600_000;
@@ -154,7 +156,7 @@ async fn post_block(
     let (gateway, mut status) = loop {
         let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
         let (parent, taker) = (options.parent.map(|id| gateway.twin_of(id)), gateway.clone());
-        let post = Post {
+        let mut post = Post {
             bundle: bundle.clone(),
             parent,
             head: options.head,
@@ -165,17 +167,22 @@ async fn post_block(
             arrived,
             current: options.current,
             prepared: None,
-            is_placed: false,
+            is_on_a_stray: false,
+            wishes: gateway.wishes.clone(),
         };
         let accepted = tokio::spawn(async move {
             let _turn = turn;
-            (taker.accept(post).await, upload)
+            (taker.accept(&mut post).await, post, upload)
         });
-        let answer;
-        (answer, upload) = accepted.await.map_err(|error| Code::Internal.because(error))?;
+        let (answer, post);
+        (answer, post, upload) = accepted.await.map_err(|error| Code::Internal.because(error))?;
         // Only the network can say whether it repeats a final block, and a short outage may end.
-        let may_learn = arrived.elapsed() < OUTAGE_TIME
-            && parent.is_some_and(|id| gateway.ledger.borrow().may_lack_child_of(id));
+        let may_learn = {
+            let ledger = gateway.ledger.borrow();
+            arrived.elapsed().max(ledger.freshness.outage()) < OUTAGE_TIME
+                && !post.is_on_a_stray
+                && ledger.may_lack_first_try(&post)
+        };
         match answer {
             Err(doubt) if doubt.code == Code::Internal && may_learn => {
                 upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
@@ -204,6 +211,9 @@ async fn post_block(
         })?;
         let twin = twin.ok_or_else(|| Code::Expired.because(status.reason.unwrap_or_default()))?;
         if options.head.is_some_and(|head| head != twin.header.head) {
+            if twin.header.mail != status.header.mail {
+                return Err(has_another_envelope(&twin.header));
+            }
             let id = twin.ruling.block;
             return Err(Code::WrongParent
                 .because(format!("block {id} is final with the same body, and another head")));

@@ -4,7 +4,7 @@
 //! delivery asks here first, and an error claims nothing. A gateway that has lost its disk finds a
 //! twin only while that bundle and the old header are kept.
 
-use crate::{Gateway, grafts::if_known, questions::Care};
+use crate::{Gateway, grafts::if_known, parents::leads_elsewhere, questions::Care};
 use lattice_client::Undelivered;
 use lattice_http::{
     Code, Problem,
@@ -29,7 +29,22 @@ pub(super) fn behind_a_twin(number: u64) -> Undelivered {
     Undelivered::RefusedByTerms(format!("block {number} is final under another id"))
 }
 
+fn may_have_a_twin(block: BlockId) -> Problem {
+    Code::Expired.because(format!(
+        "block {block} may be final under another id, and what would show that is no longer kept"
+    ))
+}
+
 impl Gateway {
+    /// Why nothing is built on `parent`, which the chain has passed under another id.
+    pub(super) async fn unless_a_twin(&self, parent: BlockId) -> Problem {
+        match self.fate(parent).await {
+            Ok(Some(Fate::Lost)) => leads_elsewhere(),
+            Ok(_) => may_have_a_twin(parent),
+            Err(problem) => problem,
+        }
+    }
+
     /// No ruling tells that of a block which was never included, but each header is verified by its id.
     /// `None` if a header or the proof is gone.
     pub(super) async fn fate(&self, mut id: BlockId) -> Result<Option<Fate>, Problem> {
@@ -115,17 +130,18 @@ impl Gateway {
         let (has_its_start, known) =
             (own.parent_head == winner.parent_head, self.ledger.borrow().status(own.parent));
         let parent = if has_its_start { known } else { self.any_status(own.parent).await? };
-        Ok(match parent {
-            Some(parent) if parent.stage.is_dead() => false,
+        match parent {
+            Some(parent) if parent.stage.is_dead() => return Ok(false),
             // With another number of validators, each step would fetch a bundle.
             Some(parent) if own.chunk_root == winner.chunk_root || winner.has_body_of(own) => {
-                match unless_expired(self.due_proof(parent.number).await)? {
-                    Some(proof) => Box::pin(self.is_final_as(&parent.header, &proof)).await?,
-                    None => false,
+                if let Some(proof) = unless_expired(self.due_proof(parent.number).await)? {
+                    return Box::pin(self.is_final_as(&parent.header, &proof)).await;
                 }
             }
-            _ => has_its_start,
-        })
+            _ => {}
+        }
+        // From the same head its bundle has done the same. But twins may leave different heads too.
+        has_its_start.then_some(true).ok_or_else(|| may_have_a_twin(own.parent))
     }
 
     /// Its stage may be old. Holders give a header even if too few validators can prove a stage.

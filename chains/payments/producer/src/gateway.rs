@@ -140,7 +140,8 @@ async fn send(request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
             return Ok(response);
         }
         let busy =
-            matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
+            matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+                || response.headers().contains_key(RETRY_AFTER);
         if !busy || tries == TRIES {
             let problem: Problem = response.json().await.unwrap_or_default();
             let said = format!("{status}: {}", problem.detail);

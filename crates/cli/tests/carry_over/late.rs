@@ -76,7 +76,9 @@ fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
     let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
     let post = |route: &str, body: &[u8]| {
         let post = || http.post(format!("{url}/v1/chains/busy/{route}")).body(body.to_vec()).send();
-        let answer = eventually(route, || post().ok().filter(|it| it.status() != 503));
+        let answer = eventually(route, || {
+            post().ok().filter(|it| !it.headers().contains_key("retry-after"))
+        });
         assert!(answer.status().is_success(), "{route}: {:?}", answer.text());
         answer.bytes().unwrap()
     };

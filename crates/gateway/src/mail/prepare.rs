@@ -1,7 +1,7 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::Gateway;
+use crate::{Gateway, wishes::Wish};
 use axum::{
     Extension,
     body::Body,
@@ -9,14 +9,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use lattice_client::{Preparation, Prepared, Runner, blocking};
+use lattice_client::{Preparation, Prepared, Runner, blocking, describes};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::{BlockStatus, ChainInfo},
 };
 use lattice_mail::{Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
-use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
+use lattice_protocol::{
+    BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, Mail, Tip, ValidatorSet,
+};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use utoipa::IntoParams;
@@ -119,6 +121,33 @@ impl Gateway {
         if self.ledger.borrow().freshness.is_moving() {
             tokio::try_join!(self.confirm(arrived), self.relay_time(0))?;
         }
+        let parent = options.parent.map(|id| self.twin_of(id));
+        let is_current = self.ledger.borrow().may_refuse(parent, arrived);
+        let attempt = || self.try_to_make(options.clone(), body.clone(), caller);
+        let mut answer = attempt().await;
+        if let Err(refusal) = &answer
+            && !is_current
+            && self.looks_again(refusal, arrived).await?
+        {
+            answer = attempt().await;
+        }
+        let own = body.clone();
+        let is_it = move |set: &ValidatorSet, header: &Header| match &header.mail {
+            Some(mail) => mail.body == Mail::hash_of(&own),
+            None => describes(set, header, &own),
+        };
+        match answer {
+            Err(refusal) if self.finds_stored(&refusal, parent, is_it).await? => attempt().await,
+            answer => answer,
+        }
+    }
+
+    async fn try_to_make(
+        &self,
+        options: Options,
+        body: Bytes,
+        caller: Caller,
+    ) -> Result<Made, Problem> {
         let (terms, parent) = self.place(options.parent).await?;
         let mut made = match self.child_of(parent).await? {
             Some(child) => self.made_before(child, parent, body, caller).await?,
@@ -139,11 +168,14 @@ impl Gateway {
         let Some(mail) = &child.header.mail else {
             return Ok(Made { bundle: body, ..Made::default() });
         };
-        if child.parent != parent.id || mail.body != blocking(move || Mail::hash_of(&body)).await {
+        if mail.body != blocking(move || Mail::hash_of(&body)).await {
             self.ledger.borrow().has_no_doomed_block()?;
             let BlockStatus { number, id, stage, .. } = child;
             return Err(Code::WrongParent
                 .because(format!("the chain's block {number} is another: {id}, now {stage}")));
+        }
+        if child.parent != parent.id {
+            return Err(self.unless_a_twin(parent.id).await);
         }
         let bundle = self.bundle(child.id, caller).await?;
         let made =
@@ -175,6 +207,7 @@ impl Gateway {
         if time_ms < mailbox.time_ms.max(1) {
             return Err(wrong(lattice_mail::Flaw::TimeFalls(mailbox.time_ms.max(1))));
         }
+        let wish = Wish { time: options.time_ms.is_some(), take: options.take.is_some() };
         let offer = match options.take {
             Some(take) => Err(self.take(take, &mailbox).await?),
             None => Ok(self.offer(terms, parent, &mailbox).await),
@@ -201,6 +234,7 @@ impl Gateway {
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
+        self.wishes.note(&bundle, wish);
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
         self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)

@@ -17,7 +17,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, SignedHeader};
+use lattice_protocol::{BlockId, Header, SignedHeader, ValidatorSet};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -120,17 +120,25 @@ impl Gateway {
         }
     }
 
-    /// Whether validators hold the post's bundle under rules that an upgrade has replaced. It may then
-    /// become final whatever the new ones say, so it counts as held.
-    pub(crate) async fn finds_under_outgoing_rules(&self, post: &Post) -> Result<bool, Problem> {
-        let (terms, newest) = {
-            let ledger = self.ledger.borrow();
-            let terms = ledger.terms.clone()?;
-            let newest = ledger.newest(&terms).filter(|tip| Some(tip.id) == post.parent);
-            (terms, newest)
-        };
-        if !newest.is_some_and(|tip| terms.outgoing.iter().any(|it| it.last_number > tip.number)) {
+    /// Whether validators hold a refused body, from a gateway that had other rules or a faster machine.
+    /// It may then become final whatever is found here, so it counts as held.
+    pub(crate) async fn finds_stored(
+        &self,
+        refusal: &Problem,
+        parent: Option<BlockId>,
+        is_it: impl Fn(&ValidatorSet, &Header) -> bool + Send + 'static,
+    ) -> Result<bool, Problem> {
+        if !matches!(refusal.code, Code::TooLarge | Code::InvalidBlock | Code::TooSlow) {
             return Ok(false);
+        }
+        let terms = self.ledger.borrow().terms.clone()?;
+        let newest = self.ledger.borrow().newest(&terms).filter(|tip| Some(tip.id) == parent);
+        let may_differ = |number| {
+            refusal.code == Code::TooSlow || terms.outgoing.iter().any(|it| it.last_number > number)
+        };
+        if !newest.is_some_and(|tip| may_differ(tip.number)) {
+            // The tip may have moved while the rules ran.
+            return Ok(parent.is_some() && newest.is_none());
         }
         let late = |_| {
             Code::Unavailable.because("too few validators have listed the blocks that they hold")
@@ -138,11 +146,9 @@ impl Gateway {
         let listed =
             timeout(DOUBT_TIME, self.list_held(&self.client, &terms)).await.map_err(late)?;
         let mut children = self.ledger.borrow().children_among(&listed);
-        children.retain(|SignedHeader { body, .. }| {
-            body.rules != terms.rules_at(body.number).hash && self.ledger.borrow().is_new(body.id())
-        });
-        let (validator_set, post) = (self.client.validator_set().clone(), post.clone());
-        let is_same = move |it: &SignedHeader| post.repeats(&validator_set, &it.body);
+        children.retain(|it| self.ledger.borrow().is_new(it.body.id()));
+        let validator_set = self.client.validator_set().clone();
+        let is_same = move |it: &SignedHeader| is_it(&validator_set, &it.body);
         let found = blocking(move || children.into_iter().find(is_same)).await;
         Ok(found.map(|header| self.change(|ledger| ledger.held.push(header))).is_some())
     }

@@ -27,9 +27,9 @@ async fn it_signs_no_sibling_of_a_final_block() {
     let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
     change_unseen(&validators, |chain| (chain.finalized, chain.included) = (rival, rival)).await;
     let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
-    assert_eq!(status, 503, "{body}");
+    assert_eq!(status, 500, "{body}");
     wait_for_readiness(&gateway, 503).await;
-    assert_eq!(gateway.post(&format!("parent={ZEROS}"), "a sibling").await.0, 503);
+    assert_eq!(gateway.post(&format!("parent={ZEROS}"), "a sibling").await.0, 500);
     validators.script(|_, _| None);
     assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
 }
@@ -97,7 +97,7 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
     });
     let on_origin = format!("parent={ZEROS}");
     let (status, body) = gateway.post_as_is(&on_origin, "\0\0\0\0\0\0\0\0").await;
-    assert_eq!(status, 503, "{body}");
+    assert_eq!(status, 500, "{body}");
 }
 
 /// The other nine have the rival, and are too busy to say so.
@@ -118,7 +118,7 @@ async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
         (chain.finalized, chain.included) = (rival, rival);
     }
     let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
-    assert_eq!(status, 503, "{body}");
+    assert_eq!(status, 500, "{body}");
     validators.script(|_, _| None);
     assert_eq!(gateway.patiently("", "next").await.1["parent"], rival.id.to_string());
 }

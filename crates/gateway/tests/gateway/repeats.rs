@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
 use lattice_protocol::{ChainInfo, Limits, OutgoingInfo, USUAL_BUNDLE_BYTES};
 use lattice_relay::testing::rules;
-use std::fs;
+use std::{fs, time::Instant};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -30,7 +30,7 @@ async fn a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip() {
 
     let (status, body) = gateway.post(&query, "one").await;
     assert_eq!((status, &body["id"]), (200, &block["id"]), "{body}");
-    assert_eq!(gateway.post(&query, "two").await.0, 503);
+    assert_eq!(gateway.post(&query, "two").await.0, 500);
     fs::remove_file(gateway.data.path().join(name)).unwrap();
     assert_eq!(gateway.post(&query, "one").await.0, 500, "200 says that it is on disk");
 }
@@ -82,7 +82,7 @@ async fn a_repeat_of_either_of_two_queued_siblings_is_known() {
     }
     validators.script(|_, _| no(Code::Busy));
     let gateway = validators.gateway_on(copy, None).await;
-    for (bundle, status) in [("one", 200), ("two", 200), ("three", 503)] {
+    for (bundle, status) in [("one", 200), ("two", 200), ("three", 500)] {
         assert_eq!(gateway.post(&query, bundle).await.0, status, "{bundle}");
     }
 }
@@ -135,8 +135,8 @@ async fn a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones() {
     assert_eq!(body["id"], stored.id().to_string(), "{body}");
 }
 
+/// Bug 1013.
 #[tokio::test]
-#[should_panic(expected = "it is called untaken")] // Open bug 1013.
 async fn a_standby_does_not_call_the_repeat_of_a_missed_block_untaken() {
     let (validators, _other, _archive, proofs) = three_blocks().await;
     let standby = validators.gateway().await;
@@ -148,9 +148,36 @@ async fn a_standby_does_not_call_the_repeat_of_a_missed_block_untaken() {
     keep_only(&validators, &proofs);
     validators.script(|_, _| no(Code::NotSynced));
     let (restarted, parent) = (validators.gateway_on(disk, None).await, proofs[0].ruling.block);
-    assert_ne!(
-        restarted.post(&format!("parent={parent}"), "b").await.0,
-        503,
-        "it is called untaken"
-    );
+    let (query, began) = (format!("parent={parent}"), Instant::now());
+    assert_eq!(restarted.post(&query, "b").await.0, 500);
+    // Bug 1920.
+    let first = began.elapsed();
+    assert_eq!(restarted.post(&query, "b").await.0, 500);
+    assert!(began.elapsed() - first < first * 3 / 4, "each post waits for the outage to end");
+}
+
+/// Bug 1921. Its own block is still queued, and the other gateway's is final.
+#[tokio::test]
+async fn in_an_outage_a_queued_rival_refuses_no_repeat() {
+    let validators = Validators::start(4).await;
+    let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
+    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
+    assert_eq!(gateway.patiently(&query, "two").await.0, 409);
+    validators.script(|_, _| no(Code::NotSynced));
+    until(async || (gateway.get("/readyz").await.0 == 503).then_some(())).await;
+    assert_eq!(gateway.post(&query, "two").await.0, 500);
+}
+
+/// Bug 1013. The other gateway has had both stored.
+#[tokio::test]
+async fn a_standby_does_not_call_the_child_of_a_stored_block_untaken() {
+    let validators = Validators::start(4).await;
+    let standby = validators.gateway().await;
+    until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
+    let first = draft(&validators, validators.chain.lock().included, 8);
+    let (second, query) = (draft(&validators, first.tip(), 8), format!("parent={}", first.id()));
+    validators.script(holding(vec![first, second.clone()], 0, None));
+    let repeat = async || Some(standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await);
+    let (_, body) = until(async || repeat().await.filter(|it| it.0 != 500)).await;
+    assert_eq!(body["id"], second.id().to_string(), "{body}");
 }

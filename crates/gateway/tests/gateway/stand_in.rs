@@ -296,7 +296,7 @@ impl Gateway {
     /// The first answer to a post that is not "try again".
     pub async fn patiently(&self, query: &str, bundle: &'static str) -> Answer {
         let is_decided = |(status, body): &Answer| {
-            *status != 503 && !body.to_string().contains("has not learned its chain's tip")
+            *status != 503 && !(*status == 500 && body["retry_after_ms"].is_u64())
         };
         until(async || Some(self.post(query, bundle).await).filter(is_decided)).await
     }
