@@ -4,6 +4,6 @@
 
 **The fix.** A post with the body of its parent's child is answered with that child, unless it names another head. To have `/prepare` wait for posts would not do, since it can be read from its socket first.
 
-**The test** is in the case `mail_answers`, which demanded the 409. It still does for another head.
+That went too far, and [the fix of 1587](bug-1587-another-envelope.md) narrowed it.
 
-**The cost.** A producer that prepares one body with two different `take`s, and names no head, must go by the `head` in the answer.
+**The test** is in the case `same_body_other_messages`.

@@ -8,5 +8,7 @@
 To sign under the outgoing rules instead would undo the upgrade. `a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones` failed before.
 
 **What has no fix.** A block that is only in the other gateway's queue cannot be seen. Only one child of a parent is final, so a team that posts its replacement on the same parent is safe.
+To answer 500 or 410 whenever outgoing rules cover the number would not do. They end only with the next block, so a team that repeats as the manual says would never get past a bundle that is truly invalid.
+`a_body_in_another_gateways_queue_is_not_refused` is expected to fail.
 
 **The cost.** Such a refusal takes a list from a quorum, and is 503 if none comes within 5 s.

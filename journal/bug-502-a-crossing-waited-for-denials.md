@@ -8,3 +8,6 @@ in turn, and each asked its own validators, all within the first one's 4 s.
 The bars cross with their chain, so the new epoch knows them. The library now asks a third and one of it, at `/v1/change/barred`.
 
 A plain read of an unknown block still goes that long way, and gets 503 if it is too slow.
+That is what is promised: a block is denied only if every epoch that still serves denies it, and the answer is 503 while one is silent. An id does not tell its epoch.
+A later epoch could deny it alone only if it inherited every id of the last two days, and still not for a block that was stored and never included, which no relay chain records.
+Gateways and commands ask each epoch themselves, with a time of its own.

@@ -64,6 +64,47 @@ def slow_earlier_epoch(net: Net) -> bool:
     return bool(post(net, gateway, b"a new one", "")["number"] == 3)
 
 
+def long_gap_across_a_change(net: Net) -> bool:
+    """Three lost blocks in a row keep their places across a change, although their ids change (P53; bug 1583)."""
+    gateway, first = slow_chain(net)
+    bundles = [b"payment %d" % number for number in range(21)]
+    ids = post_line(net, gateway, first, bundles)
+    gateway.lose(*(f"queue/*-{block}" for block in ids[17:20]))
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+    gateway.start()
+    until("it has followed", (gateway.data / "epoch-2").exists)
+    until("it asks for them", lambda: ids[19] in str(net.ask(gateway, "/readyz")["got"]))
+    assert net.ask(gateway, f"/v1/chains/a/blocks?parent={ids[16]}", b"\0\0a sibling")["status"] == 503
+    post_line(net, gateway, ids[16], bundles[17:20])
+    until("the gap is closed", lambda: net.ask(gateway, "/readyz")["status"] == 200)
+    return bool(post(net, gateway, b"a new one", "")["number"] == 23)
+
+
+def silent_earlier_epoch(net: Net) -> bool:
+    """No timer ends a new disk's wait for the last epoch's lists. An operator does, and a whole disk has none (bug 1627)."""
+    gateway, first = slow_chain(net)
+    [block] = post_line(net, gateway, first, [b"payment"])
+    assert net.until_stored(gateway, block)
+    gateway.wipe()
+    net.register("b"), net.register("c")
+    whole, forced = net.gateway("b"), net.gateway("c")
+    forced.wipe()
+    old = dict(enumerate(net.v))
+    new = change_validators(net, old, [0, 1, 2, 3, 4], 2)
+    each(Server.whole, new.values())
+    until("it has followed", (whole.data / "epoch-2").exists)
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    each(Server.pause, old.values())
+    gateway.start(), whole.kill()
+    forced.command += ["--force-block", "1"]
+    bring_back([whole, forced])
+    until("it names the way out", lambda: "--force-block 2" in str(net.ask(gateway, "/readyz")["got"]), 30)
+    sleep(5)
+    assert net.ask(gateway, "/v1/chains/a/blocks", b"\0\0a sibling")["status"] == 503
+    each(Server.resume, old.values())
+    return bool(post(net, gateway, b"a new one", "")["number"] == 3)
+
+
 def gaps_across_a_change(net: Net) -> bool:
     """A queue crosses without a stored block, one that never left the gateway, and its last (P49; bugs 1182, 1620)."""
     gateway, first = slow_chain(net)
@@ -130,6 +171,6 @@ def joined_under_a_new_key(net: Net) -> bool:
 
 
 CASES = (
-    *(stored_before_a_change, slow_earlier_epoch, gaps_across_a_change, ended_before_a_change),
+    *(stored_before_a_change, slow_earlier_epoch, long_gap_across_a_change, silent_earlier_epoch, gaps_across_a_change, ended_before_a_change),
     *(stored_under_a_new_key, joined_under_a_new_key),
 )

@@ -127,7 +127,7 @@ impl Client {
     }
 
     /// Asks the successor of `silent`, which is an epoch before this one.
-    async fn has_retired(&self, silent: &Self) -> bool {
+    pub async fn has_retired(&self, silent: &Self) -> bool {
         let epoch = silent.validator_set().epoch() + 1;
         let mut all = std::iter::successors(Some(self.clone()), Self::serving_earlier);
         let Some(heir) = all.find(|it| it.validator_set().epoch() == epoch) else { return true };

@@ -2,7 +2,7 @@
 
 use super::{
     Disk, DiskError, Gateway,
-    ledger::{Ledger, disk_fails, lacks, terms_are_old},
+    ledger::{Ledger, disk_fails, terms_are_old},
     mail::has_body_of,
     parents::{doubt, leads_elsewhere},
     repeats::in_doubt,
@@ -38,8 +38,8 @@ pub(super) struct Post {
     pub current: Option<bool>,
     /// What it is, if the look that it waited for has brought no news.
     pub prepared: Option<Draft>,
-    /// Whether its parent has been found above the final tip, and is not known here.
-    pub is_on_a_stray: bool,
+    /// Whether a sure gateway has found its parent, and that is not below the final tip.
+    pub is_placed: bool,
     pub wishes: Wishes,
 }
 
@@ -146,10 +146,7 @@ impl Gateway {
         };
         let parent = self.parent(&terms, post.parent).await?;
         post.parent = post.parent.and(Some(parent.id));
-        post.is_on_a_stray = {
-            let ledger = self.ledger.borrow();
-            parent.number > ledger.final_number() && !ledger.knows(parent.id)
-        };
+        post.is_placed = is_sure && parent.number >= self.ledger.borrow().final_number();
         let post = post.clone();
         // A rival's child may have the next number. Until that is final, the parent may still win.
         let is_in_the_way =
@@ -187,33 +184,19 @@ impl Gateway {
         if let Some(status) = known.filter(|status| status.stage == Stage::Invalid) {
             return Ok(status);
         }
-        self.has_place(&draft, parent)?;
+        self.fits_the_gap(&draft).await?;
+        self.is_still_newest(parent)?;
         self.change(|ledger| ledger.doomed.remove(&draft.id()));
         self.enqueue(draft).await
     }
 
-    fn has_place(&self, draft: &Draft, parent: Tip) -> Result<(), Problem> {
+    fn is_still_newest(&self, parent: Tip) -> Result<(), Problem> {
         let ledger = self.ledger.borrow();
         // Looks take no lock, so one may have found a child of the parent meanwhile.
         if !ledger.terms.as_ref().is_ok_and(|terms| ledger.newest(terms) == Some(parent)) {
             return Err(Code::Unavailable.because("the chain's tip has just moved"));
         }
-        // Of several lost blocks in a row, only the last one's id is known.
-        // Below a block that has not crossed, the name of a damaged file tells which block belongs there.
-        let is_fixed =
-            |missing: Tip| !ledger.loose.contains(&ledger.alive[&(missing.number + 1)].id);
-        if let Some(&id) = ledger.damaged.get(&(parent.number + 1))
-            && id != draft.id()
-            && ledger.missing().is_some_and(is_fixed)
-        {
-            return Err(lacks((parent.number + 1, id)));
-        }
-        let is_other = |missing: &Tip| {
-            missing.number == parent.number + 1
-                && missing.id != draft.id()
-                && !ledger.has_loose_child_for(&draft.header.body)
-        };
-        ledger.missing().filter(is_other).map_or(Ok(()), |it| Err(lacks((it.number, it.id))))
+        Ok(())
     }
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
@@ -233,6 +216,7 @@ impl Gateway {
                 _ => disk_fails(),
             }
         })?;
+        self.note_line(&draft.header.body).await;
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");
         let status = BlockStatus::new(&draft.header.body, Stage::Received);

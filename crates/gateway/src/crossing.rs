@@ -9,6 +9,7 @@ use super::{
     archive::or_network,
     disk::{at, name_of},
     founding, leftovers,
+    recover::earlier::mark_of,
 };
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -160,6 +161,9 @@ impl Gateway {
             (GENESIS.into(), new.genesis().without_records().to_json()),
             (TWINS.into(), serde_json::json!(self.epoch.twins_after(&crossing.twins)).to_string()),
         ];
+        if self.ledger.borrow().has_recovered() {
+            files.push((mark_of(&new), String::new()));
+        }
         // An empty file keeps a lost block's place.
         let empty = |(number, id)| (format!("queue/{}", name_of(number, id)), String::new());
         files.extend(damaged.into_iter().map(empty));

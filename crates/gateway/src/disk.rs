@@ -400,9 +400,12 @@ fn checksum(bytes: &[u8]) -> String {
     format!("\n{}\n", blake3::hash(bytes).to_hex())
 }
 
+pub(super) fn sealed(bytes: &[u8]) -> Vec<u8> {
+    [bytes, checksum(bytes).as_bytes()].concat()
+}
+
 pub(super) fn write_sealed(path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    let sealed = [bytes, checksum(bytes).as_bytes()].concat();
-    lattice_files::replace(path, &sealed, lattice_files::PRIVATE).map_err(at(path))
+    lattice_files::replace(path, &sealed(bytes), lattice_files::PRIVATE).map_err(at(path))
 }
 
 /// What was written, unless it is damaged.

@@ -16,6 +16,7 @@ mod grafts;
 mod health;
 mod ledger;
 mod leftovers;
+mod line;
 mod mail;
 mod metrics;
 mod moves;
@@ -214,8 +215,9 @@ async fn open(
     let (mut disk, found) = blocking(move || Disk::open(&data, network, &name)).await?;
     disk.archive = archive;
     let epoch = crossing::Epoch::in_folder(&folder)?;
-    let ledger =
-        Ledger::resume(found, validator_set.params()).with_loose_blocks(&epoch.twins.borrow());
+    let ledger = Ledger::resume(found, validator_set.params())
+        .with_loose_blocks(&epoch.twins.borrow())
+        .with_lost_blocks(&folder);
     Ok(Arc::new(Gateway {
         epoch,
         questions: questions::Questions::new(client.apart()),
@@ -244,6 +246,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.tend_mail() => match never {},
         never = gateway.recover() => match never {},
         never = gateway.take_up_earlier() => match never {},
+        never = gateway.mark_whole() => match never {},
         never = gateway.graft_loose_blocks() => match never {},
         never = gateway.take_up_strays() => match never {},
         never = gateway.take_up_spares() => match never {},

@@ -26,21 +26,20 @@ fn burst_ms(terms: &ChainInfo) -> u64 {
 }
 
 impl Ledger {
-    /// Call it before `terms` replace the last ones. A queue that a start finds may have spent the burst.
+    /// Call it before `terms` replace the last ones.
     pub(super) fn charge_inclusions(&mut self, terms: &ChainInfo, at: Instant) {
-        // A block may be final and gone before its inclusion is heard of, so the next stands for it.
-        let weight_ms = |number| match self.alive.range(number..).next() {
-            Some((_, it)) => lattice_relay::weight_ms(&terms.allowance, &it.header),
-            None => terms.interval_ms.into(),
-        };
-        let charge_ms = match &self.terms {
-            Ok(last) => {
-                let numbers = (last.included.number + 1..=terms.included.number).rev();
-                numbers.take(terms.burst as usize).map(weight_ms).fold(0, u64::saturating_add)
+        // Another producer's block may be as heavy as any.
+        let weight_ms = |number| {
+            let ended = || self.final_proof(&terms.name, number).map(|it| &it.header);
+            match self.alive.get(&number).map(|it| &it.header).or_else(ended) {
+                Some(header) => lattice_relay::weight_ms(&terms.allowance, header),
+                None => lattice_relay::most_weight_ms(&terms.allowance),
             }
-            Err(_) if self.alive.is_empty() => 0,
-            Err(_) => burst_ms(terms),
         };
+        let seen = self.terms.as_ref().map_or(0, |last| last.included.number);
+        // All that a start finds may have been included just now.
+        let numbers = (seen + 1..=terms.included.number).rev().take(terms.burst as usize);
+        let charge_ms = numbers.map(weight_ms).fold(0, u64::saturating_add);
         let spent_ms = self.rate.spent_ms(terms, at).saturating_add(charge_ms);
         self.rate = Rate(Some((spent_ms, at)));
     }
@@ -66,21 +65,29 @@ impl Ledger {
     }
 }
 
+/// Bugs 1401 and 1585. The last blocks are mean ones, or heavy ones of another producer or an earlier run.
 #[cfg(test)]
 #[test]
 fn a_burst_that_is_spent_makes_no_room() {
     use lattice_relay::testing::{Net, chain};
     let net = Net::new(4, 1);
-    let mut terms = crate::ledger::tests::first_terms(&net);
-    let mut ledger = Ledger::resume(Default::default(), &Default::default());
-    ledger.hear(terms.clone(), Instant::now());
-    (terms.height, terms.info.included.number) = (2, 16);
-    ledger.hear(terms.clone(), Instant::now());
-    let mut tip = terms.info.included;
-    while ledger.has_room(&terms.info).is_ok() {
-        let header = net.child(&chain(0), tip, 0);
-        tip = header.tip();
-        ledger.add(header);
+    for (blocks, has_seen_them) in [(16, true), (4, true), (4, false)] {
+        let mut terms = crate::ledger::tests::first_terms(&net);
+        let allowance = &mut terms.info.allowance;
+        allowance.reservation.mean_bundle_bytes =
+            (blocks < 16).then_some(allowance.limits.bundle_bytes / 8);
+        let mut ledger = Ledger::resume(Default::default(), &Default::default());
+        if has_seen_them {
+            ledger.hear(terms.clone(), Instant::now());
+        }
+        (terms.height, terms.info.included.number) = (2, blocks);
+        ledger.hear(terms.clone(), Instant::now());
+        let mut tip = terms.info.included;
+        while ledger.has_room(&terms.info).is_ok() {
+            let header = net.child(&chain(0), tip, 0);
+            tip = header.tip();
+            ledger.add(header);
+        }
+        assert_eq!((terms.info.interval_ms, ledger.alive.len()), (6000, 5));
     }
-    assert_eq!((terms.info.interval_ms, ledger.alive.len()), (6000, 5));
 }

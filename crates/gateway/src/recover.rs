@@ -11,7 +11,7 @@
 //! Of several siblings any will do, since the relay chain decides between them. A block under a
 //! retired key holds no place, just as when it is dropped.
 
-mod earlier;
+pub(crate) mod earlier;
 mod lists;
 pub(crate) mod strays;
 

@@ -153,6 +153,7 @@ async fn post_block(
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
+    let mut was_placed = false;
     let (gateway, mut status) = loop {
         let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
         let (parent, taker) = (options.parent.map(|id| gateway.twin_of(id)), gateway.clone());
@@ -167,7 +168,7 @@ async fn post_block(
             arrived,
             current: options.current,
             prepared: None,
-            is_on_a_stray: false,
+            is_placed: false,
             wishes: gateway.wishes.clone(),
         };
         let accepted = tokio::spawn(async move {
@@ -177,12 +178,14 @@ async fn post_block(
         let (answer, post);
         (answer, post, upload) = accepted.await.map_err(|error| Code::Internal.because(error))?;
         // Only the network can say whether it repeats a final block, and a short outage may end.
+        // Without one, a second try sees the child that came during the first.
         let may_learn = {
             let ledger = gateway.ledger.borrow();
             arrived.elapsed().max(ledger.freshness.outage()) < OUTAGE_TIME
-                && !post.is_on_a_stray
+                && !(post.is_placed && was_placed)
                 && ledger.may_lack_first_try(&post)
         };
+        was_placed = post.is_placed;
         match answer {
             Err(doubt) if doubt.code == Code::Internal && may_learn => {
                 upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;

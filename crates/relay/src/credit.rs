@@ -18,7 +18,7 @@ impl Chain {
     }
 
     pub fn most_weight_ms(&self) -> u64 {
-        weigh(&self.allowance(), Work::block(self.reservation.cpu_ms, self.limits.bundle_bytes))
+        most_weight_ms(&self.allowance())
     }
 }
 
@@ -26,6 +26,10 @@ impl Chain {
 pub fn weight_ms(allowance: &Allowance, header: &Header) -> u64 {
     // The start of further parts is small, and must not slow a chain that keeps to its mean.
     weigh(allowance, Work::block(header.time_ms(allowance.reservation.cpu_ms), header.bundle_bytes))
+}
+
+pub fn most_weight_ms(allowance: &Allowance) -> u64 {
+    weigh(allowance, Work::block(allowance.reservation.cpu_ms, allowance.limits.bundle_bytes))
 }
 
 fn weigh(allowance: &Allowance, block: Work) -> u64 {

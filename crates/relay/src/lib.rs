@@ -71,7 +71,7 @@ mod work;
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
-pub use credit::weight_ms;
+pub use credit::{most_weight_ms, weight_ms};
 pub use disputes::{Dispute, EndedDispute};
 pub use draft::Applied;
 pub use event::{Event, Ruled};

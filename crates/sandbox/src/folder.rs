@@ -27,7 +27,9 @@ const MOST_BYTES: u64 = 2 << 30;
 const DISK_SHARE: u64 = 20;
 /// Each file counts as at least this large, which bounds their number.
 const LEAST_BYTES: u64 = 128 << 10;
-/// A failure may have been the machine's, so it is believed only for a while.
+/// A failure may have been the machine's. So it is believed only for so many times as long as it took,
+/// which bounds what hostile modules can waste, and for so long at most.
+const FAILURE_SHARE: u32 = 100;
 const FAILURE_LIFE: Duration = Duration::from_secs(600);
 /// How long the folder may take to read or write a file.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -36,6 +38,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(25);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Attempt {
     allowed_ms: u64,
+    took_ms: u64,
     code: Result<Vec<u8>, Fault>,
 }
 
@@ -71,7 +74,8 @@ impl Folder {
             let modified = move |this: &Self| this.file(name).metadata()?.modified();
             let age = || self.within(PATIENCE, modified).ok()?.elapsed().ok();
             let stands = |attempt: &Attempt| {
-                attempt.allowed_ms >= allowed_ms && age().is_some_and(|age| age < FAILURE_LIFE)
+                let life = FAILURE_LIFE.min(Duration::from_millis(attempt.took_ms) * FAILURE_SHARE);
+                attempt.allowed_ms >= allowed_ms && age().is_some_and(|age| age < life)
             };
             self.read(name).filter(|attempt| attempt.code.is_ok() || stands(attempt))
         };
@@ -83,8 +87,9 @@ impl Folder {
         if let Some(attempt) = earlier() {
             return attempt.code;
         }
-        let code = compile();
-        let (attempt, needed) = (Attempt { allowed_ms, code: code.clone() }, needed());
+        let (began, code) = (Instant::now(), compile());
+        let took_ms = began.elapsed().as_millis() as u64;
+        let (attempt, needed) = (Attempt { allowed_ms, took_ms, code: code.clone() }, needed());
         let write =
             |file| self.within(PATIENCE, move |this| this.write(file, name, &attempt, needed));
         if let Err(error) = locked.and_then(write) {

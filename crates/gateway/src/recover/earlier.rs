@@ -1,22 +1,35 @@
 //! Blocks that an earlier epoch has stored and never included, and that this disk lacks.
 //!
-//! No later epoch takes such a block as it is, so only its twin can go on. An earlier epoch may be
-//! switched off, so its lists are not waited for long. A block that they show is waited for like any other.
+//! No later epoch takes such a block as it is, so only its twin can go on. A silent epoch may hold one,
+//! so its lists are waited for until it has retired. But a closed epoch gets no more blocks. So a disk that
+//! has had them all keeps a mark, and its gateway waits only a little, for those of other gateways.
 
 use super::RETRY;
 use crate::{Gateway, Ledger, accept::Post, grafts::if_known};
 use bytes::Bytes;
 use lattice_client::{
-    Problem, blocking,
+    Client, Problem, blocking,
     wire::{ChainInfo, Stage},
 };
-use lattice_protocol::{Header, SignedHeader, Tip};
-use std::{convert::Infallible, time::Duration};
+use lattice_protocol::{Header, SignedHeader, Tip, ValidatorSet};
+use std::{convert::Infallible, future::pending, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const LIST_TIME: Duration = Duration::from_secs(10);
 
+/// The name of that mark. An import can mix the files of several epochs.
+pub(crate) fn mark_of(epoch: &ValidatorSet) -> String {
+    format!("whole-before-{}", epoch.hash())
+}
+
 impl Ledger {
+    /// Whether it has read the lists, and has taken up what they show.
+    pub(crate) fn has_recovered(&self) -> bool {
+        self.terms.as_ref().is_ok_and(|terms| self.newest(terms).is_some())
+            && self.earlier.is_empty()
+            && self.held_children().is_empty()
+    }
+
     /// Such a block, if its twin may be a child of the newest block, and that block.
     pub(crate) fn earlier_child(&self) -> Option<(Header, Tip)> {
         let tip = self.newest(self.earlier.first().and(self.terms.as_ref().ok())?)?;
@@ -26,27 +39,56 @@ impl Ledger {
 }
 
 impl Gateway {
+    async fn has_outlived(&self, epoch: &Client) -> bool {
+        epoch.validator_set().epoch() < self.client.validator_set().epoch()
+            && self.client.has_retired(epoch).await
+    }
+
     pub(super) async fn list_earlier(&self, terms: &ChainInfo) -> Vec<Header> {
         let (mut epoch, mut all) = (self.client.clone(), Vec::new());
         let list = async {
             while epoch.validator_set().epoch() > 1 {
                 match epoch.earlier().await {
                     Ok(None) => return,
+                    Err(_) if self.has_outlived(&epoch).await => return,
                     Ok(Some(earlier)) => {
-                        all.extend(self.list_held(&earlier, terms).await);
+                        let retirement = async {
+                            sleep(RETRY).await;
+                            while !epoch.has_retired(&earlier).await
+                                && !self.has_outlived(&epoch).await
+                            {
+                                sleep(RETRY * 4).await;
+                            }
+                        };
+                        tokio::select! {
+                            listed = self.list_held(&earlier, terms) => all.extend(listed),
+                            () = retirement => return,
+                        }
                         epoch = earlier;
                     }
                     Err(_) => sleep(RETRY).await,
                 }
             }
         };
-        if timeout(LIST_TIME, list).await.is_err() {
+        let is_whole = self.epoch.folder.join(mark_of(self.client.validator_set())).exists();
+        if timeout(if is_whole { LIST_TIME } else { Duration::MAX }, list).await.is_err() {
             tracing::warn!(
                 "an earlier epoch lists no blocks; post again any that this disk has lost"
             );
         }
         let is_lacking = |id| self.ledger.borrow().status(id).is_none();
         all.into_iter().map(|it| it.body).filter(|it| is_lacking(self.twin_of(it.id()))).collect()
+    }
+
+    /// A mark that cannot be written costs only a wait at the next start.
+    pub(crate) async fn mark_whole(&self) -> Infallible {
+        let epoch = self.client.validator_set();
+        let path = self.epoch.folder.join(mark_of(epoch));
+        if epoch.epoch() > 1 && !path.exists() {
+            self.until(Duration::MAX, Ledger::has_recovered).await;
+            _ = self.on_disk(move |disk| disk.write(&path, &[])).await;
+        }
+        pending().await
     }
 
     pub(crate) async fn take_up_earlier(&self) -> Infallible {

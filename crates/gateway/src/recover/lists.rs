@@ -1,7 +1,7 @@
 //! Asking a quorum which of the chain's blocks they hold.
 
 use super::RETRY;
-use crate::Gateway;
+use crate::{Gateway, ledger::waits_for};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Client, Code, wire::ChainInfo};
 use lattice_protocol::{BlockId, SignedHeader, ValidatorIndex};
@@ -33,8 +33,15 @@ impl Gateway {
         let why = "the gateway waits for a quorum of validators with whole disks to list the blocks \
                    that they hold; `lattice status` names those that do not answer";
         self.change(|ledger| ledger.terms = Err(Code::NotSynced.because(why)));
-        let (own, earlier) =
-            tokio::join!(self.list_held(&self.client, terms), self.list_earlier(terms));
+        let own = async {
+            let own = self.list_held(&self.client, terms).await;
+            if self.client.validator_set().epoch() > 1 {
+                let what = "a quorum of each earlier epoch to list the blocks that they hold";
+                self.change(|ledger| ledger.terms = Err(waits_for(what, next)));
+            }
+            own
+        };
+        let (own, earlier) = tokio::join!(own, self.list_earlier(terms));
         self.change(|ledger| ledger.earlier = earlier);
         own
     }

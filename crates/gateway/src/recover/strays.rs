@@ -8,7 +8,7 @@
 
 use crate::{
     Gateway, Ledger,
-    accept::{DOUBT_TIME, Post},
+    accept::DOUBT_TIME,
     carry::own_end,
     twins::{Fate, behind_a_twin},
 };

@@ -258,7 +258,7 @@ async fn a_parent_that_may_still_win_is_not_called_wrong() {
     validators.script(holding(vec![rival], u16::MAX, None));
     until(async || {
         let (status, body) = gateway.post(&query, "on the rival").await;
-        assert_eq!(status, 503, "{body}");
+        assert_eq!(status, 500, "{body}");
         body["detail"].to_string().contains("not seen on the relay chain").then_some(())
     })
     .await;

@@ -164,6 +164,24 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
     }
 }
 
+/// Bug 1583.
+#[tokio::test]
+async fn two_files_that_are_gone_keep_their_places() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    let disk = copy_of(&gateway);
+    _ = fs::copy(gateway.data.path().join("line"), disk.path().join("line"));
+    for lost in &own[..2] {
+        let name = format!("queue/{:020}-{}", lost.header.number, lost.ruling.block);
+        fs::remove_file(disk.path().join(name)).unwrap();
+    }
+    let gateway = validators.gateway_on(disk, None).await;
+    waits_for(&gateway, &format!("parent={ZEROS}"), &json!({ "id": own[0].ruling.block })).await;
+    for (block, bundle) in own.iter().zip(["a", "b", "c"]) {
+        let (_, body) = gateway.patiently(&format!("parent={}", block.header.parent), bundle).await;
+        assert_eq!(body["id"], json!(block.ruling.block));
+    }
+}
+
 /// Bugs 1581 and 1583.
 #[tokio::test]
 async fn two_damaged_blocks_keep_their_places_and_no_rate_keeps_them_out() {

@@ -1,6 +1,6 @@
 //! A gateway that has lost its disk, while a block of its own is stored and not included.
 
-use crate::stand_in::{Gateway, PRODUCER, Validators, ZEROS, no, until};
+use crate::stand_in::{Answer, Gateway, PRODUCER, Validators, ZEROS, no, until};
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -145,6 +145,19 @@ async fn a_wiped_gateway_signs_no_sibling_of_a_saved_block_whose_holders_are_out
     }
     validators.script(holding(vec![saved.clone()], 0, None));
     assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is held up")] // Open bug 1924.
+async fn a_half_spread_block_does_not_hold_a_gateway_up() {
+    let validators = Validators::start(4).await;
+    let origin = validators.chain.lock().included;
+    let usual = holding(vec![draft(&validators, origin, 8)], 3, Some(Code::Unavailable));
+    validators.script(move |at, path| if at == 0 { no(Code::NotSynced) } else { usual(at, path) });
+    let gateway = validators.gateway().await;
+    let is_decided = |it: &Answer| it.0 == 200 || it.1.to_string().contains("to be rebuilt");
+    let answer = until(async || Some(gateway.post("", "next").await).filter(is_decided)).await;
+    assert_eq!(answer.0, 200, "it is held up");
 }
 
 #[tokio::test]

@@ -118,18 +118,32 @@ async fn an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken() {
     assert_eq!(gateway.post(&query, "a").await.1["id"], proofs[0].ruling.block.to_string());
 }
 
+fn cut_to_seven_bytes(validators: &Validators) {
+    let old = validators.chain.lock().clone();
+    let outgoing = vec![OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
+    let limits = Limits { bundle_bytes: 7, ..old.limits };
+    *validators.chain.lock() = ChainInfo { rules: rules(1).hash(), limits, outgoing, ..old };
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is refused")] // Open bug 1622.
+async fn a_body_in_another_gateways_queue_is_not_refused() {
+    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+    let (first, standby) = (validators.gateway().await, validators.gateway().await);
+    assert_eq!(first.patiently(&query, "12345678").await.0, 200);
+    cut_to_seven_bytes(&validators);
+    assert_ne!(standby.patiently(&query, "12345678").await.0, 413, "it is refused");
+}
+
 /// Bug 1622. Another gateway has had the block stored since this one started.
 #[tokio::test]
 async fn a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones() {
     let validators = Validators::start(4).await;
     let (standby, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
-    let old = validators.chain.lock().clone();
-    let stored = draft(&validators, old.included, 8);
+    let stored = draft(&validators, validators.chain.lock().included, 8);
     validators.script(holding(vec![stored.clone()], 0, None));
-    let outgoing = vec![OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
-    let limits = Limits { bundle_bytes: 7, ..old.limits };
-    *validators.chain.lock() = ChainInfo { rules: rules(1).hash(), limits, outgoing, ..old };
+    cut_to_seven_bytes(&validators);
     assert_eq!(standby.post_as_is(&query, "12345678").await.0, 413);
     let (_, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
     assert_eq!(body["id"], stored.id().to_string(), "{body}");

@@ -60,11 +60,28 @@ fn code_that_is_damaged_or_anothers_is_made_again() {
     assert_eq!(folder.code(module(0)), Some(vec![8]));
 }
 
+/// Bug 1922.
+#[test]
+fn a_failure_that_took_no_time_is_soon_forgotten() {
+    let site = TempDir::new().unwrap();
+    let (folder, failure) = (open(&site, "one"), Err(Fault::new("no process is left")));
+    let began = Instant::now();
+    assert_eq!(folder.get_or_compile((module(0), TIME), Vec::new, || failure.clone()), failure);
+    while put(&folder, 0, TIME, 7) != Ok(vec![7]) {
+        assert!(began.elapsed() < Duration::from_secs(20), "it is still believed");
+        thread::sleep(BETWEEN_LOOKS);
+    }
+}
+
 #[test]
 fn a_failure_is_repeated_only_with_more_time() {
     let site = TempDir::new().unwrap();
     let (folder, failure) = (open(&site, "one"), Err(Fault::new("too slow")));
-    assert_eq!(folder.get_or_compile((module(0), TIME), Vec::new, || failure.clone()), failure);
+    let compile = || {
+        thread::sleep(Duration::from_secs(1));
+        failure.clone()
+    };
+    assert_eq!(folder.get_or_compile((module(0), TIME), Vec::new, compile), failure);
     assert_eq!(put(&folder, 0, TIME, 7), failure);
     assert_eq!(put(&folder, 0, 2 * TIME, 7), Ok(vec![7]));
 }

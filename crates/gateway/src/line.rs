@@ -1,0 +1,88 @@
+//! Which block belongs into a gap of the queue.
+//!
+//! The block above a gap names only its last id. Another block at its lower end would take the place of
+//! one that has got 200, and strand all above. So the queue's ids are also kept outside it, in `line`.
+//! That file is not synced: without it, a damaged file's name is all that is known.
+
+use crate::{
+    Gateway, Ledger,
+    disk::{sealed, unsealed},
+    ledger::lacks,
+};
+use lattice_client::{Draft, blocking};
+use lattice_http::Problem;
+use lattice_protocol::{BlockId, Header};
+use std::{collections::BTreeMap, fs, path::Path};
+
+const LINE: &str = "line";
+
+type Line = BTreeMap<u64, BlockId>;
+
+impl Ledger {
+    /// The file may be old, or a backup's. So it counts only below an id that a queued block names.
+    pub(super) fn with_lost_blocks(mut self, folder: &Path) -> Self {
+        let file = fs::read(folder.join(LINE)).unwrap_or_default();
+        let line: Line =
+            unsealed(&file).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default();
+        let mut headers = self.alive.values().map(|it| &it.header);
+        let top = headers.rfind(|it| line.get(&(it.number - 1)) == Some(&it.parent));
+        for (&number, &id) in line.range(..top.map_or(0, |it| it.number)) {
+            if number > self.final_number() && self.status(id).is_none() {
+                self.damaged.entry(number).or_insert(id);
+            }
+        }
+        self
+    }
+}
+
+impl Gateway {
+    /// Call it before `header` joins the queue.
+    pub(super) async fn note_line(&self, header: &Header) {
+        let line = Line::from_iter(self.ledger.borrow().alive.iter().map(|(at, it)| (*at, it.id)));
+        let path = self.epoch.folder.join(LINE);
+        if line.len() > 1 && line.keys().all(|&number| number < header.number) {
+            _ = blocking(move || {
+                fs::write(path, sealed(serde_json::json!(line).to_string().as_bytes()))
+            })
+            .await;
+        }
+    }
+
+    /// Fails if another block than `draft` belongs in its place.
+    pub(super) async fn fits_the_gap(&self, draft: &Draft) -> Result<(), Problem> {
+        let (header, id) = (&draft.header.body, draft.id());
+        let (lost, has_crossed) = {
+            let ledger = self.ledger.borrow();
+            let Some(missing) = ledger.missing() else { return Ok(()) };
+            if missing.number == header.number {
+                let fits = missing.id == id || ledger.has_loose_child_for(header);
+                return fits.then_some(()).ok_or_else(|| lacks((missing.number, missing.id)));
+            }
+            let Some(&lost) = ledger.damaged.get(&header.number) else { return Ok(()) };
+            (lost, ledger.loose.contains(&ledger.alive[&(missing.number + 1)].id))
+        };
+        if lost != id {
+            if !(has_crossed && self.had_id(draft.clone(), lost).await) {
+                return Err(lacks((header.number, lost)));
+            }
+            self.epoch.originals.lock().insert(id, lost);
+        }
+        Ok(())
+    }
+
+    /// Whether `draft` is the twin of the block `old` of an earlier epoch.
+    async fn had_id(&self, Draft { header, bundle, .. }: Draft, old: BlockId) -> bool {
+        let (header, own) = (header.body, self.client.validator_set().clone());
+        let mut parents = vec![header.parent];
+        parents.extend(
+            self.epoch.twins.borrow().iter().filter(|it| *it.1 == header.parent).map(|it| *it.0),
+        );
+        blocking(move || {
+            std::iter::successors(own.predecessor(), |it| it.predecessor()).any(|epoch| {
+                let twin = lattice_client::twin(&epoch, &header, header.parent, &bundle);
+                parents.iter().any(|&parent| Header { parent, ..twin.clone() }.id() == old)
+            })
+        })
+        .await
+    }
+}
