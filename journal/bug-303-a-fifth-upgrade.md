@@ -34,4 +34,4 @@ A part of a module names no block, so its owner makes room first, by an upgrade 
 **The cost.** A hostile producer can put a default cut off by 48 more blocks. With the default quota, the third upgrade of a large module with no block between needs `--from`.
 
 **What is left.** A cut of `--cpu-ms` acts at once, and drops a queued block that is too slow for it. Time is what the registrar shares out, and no header names it with its rules.
-To spare a queue, an idle chain would have to keep its old time reserved for good, and the registrar could never take it back. The case `cut_time` shows the drop.
+To spare a queue, an idle chain would have to keep its old time reserved for good, and the registrar could never take it back. The case `cut_time_spares_a_queue` is expected to fail.

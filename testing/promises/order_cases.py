@@ -122,6 +122,11 @@ def cut_time(net: Net) -> bool:
     return against_a_queue(net, orders, 10, 250)
 
 
+def cut_time_spares_a_queue(net: Net) -> bool:
+    """A cut of time drops no block that has got 200 (bug 303)."""
+    return against_a_queue(net, [("owner", "limits --cpu-ms 1", FINAL)], 30, 250)
+
+
 def spared_queue(net: Net) -> bool:
     """Lower limits drop no block beyond the window, and `--from` makes room in a full quota (bug 303)."""
     held = against_a_queue(net, [("registrar", "limits --bundle-bytes 4", FINAL)], 30, 1)
@@ -253,6 +258,6 @@ def rejected_order(net: Net) -> bool:
 
 
 CASES = (
-    *(every_order, cut_time, spared_queue, cold_gateway, workerless_gateway, slow_for_a_group),
+    *(every_order, cut_time, cut_time_spares_a_queue, spared_queue, cold_gateway, workerless_gateway, slow_for_a_group),
     *(rejected_order, overtaken_order),
 )
