@@ -1,6 +1,6 @@
 # Bug 1642: nothing limited the rate of posts
 
-**Fixed.** The manual admitted it.
+**Fixed in part.** The manual admitted it.
 
 Only reads were counted, so one address could keep the API's threads busy with posts, with probes, or with reads that were refused.
 
@@ -13,5 +13,12 @@ Only reads were counted, so one address could keep the API's threads busy with p
 Sixteen connections pipelined bad hand-ins at one of four validators for 10 s, once before and once after. It answered 49,000 a second on 1.2 cores, and now 1,400 on 0.2.
 
 **The test** is `a_flood_of_posts_is_slowed_and_none_is_refused`.
+
+**Lookups.** One address may read 1,000 times a second, and all clients together may start 500 lookups. So one could deny everybody else every block that the validator had to ask its peers for.
+An address that takes under a sixteenth of the rate now has a reserve of half a second's lookups, and the same for asking everybody. The rate is as before.
+The test is `a_flood_from_one_address_leaves_lookups_for_another`.
+
+**Connections.** Three limits were weighed, and none was built. To refuse them lets a stranger shut out the producers behind its proxy. To delay them brings bug 1591 back.
+To count only those without a request is evaded by one request on each. `an_address_cannot_open_connections_at_any_rate` is expected to fail.
 
 **What stays.** Opening connections is not limited, [nor are refusals](bug-1591-refusals-held-connections.md), and a proxy on the same machine must limit its own callers.

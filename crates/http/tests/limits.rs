@@ -268,3 +268,19 @@ async fn a_read_is_refused_without_waiting_in_line() {
     let waiting = posters.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
     assert!(waiting > 100, "only {waiting} posts were left when the read was refused");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "every connection was served")] // Open bug 1642.
+async fn an_address_cannot_open_connections_at_any_rate() {
+    let (address, mut served) = (plain_server(1).await, 0);
+    for _ in 0..200 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let (mut stream, mut answer) = (socket.connect(address).await.unwrap(), Vec::new());
+        _ = stream.write_all(b"nonsense\r\n\r\n").await;
+        _ = stream.read_to_end(&mut answer).await;
+        served += usize::from(answer.starts_with(b"HTTP/1.1 400"));
+    }
+    assert!(served < 200, "every connection was served");
+}

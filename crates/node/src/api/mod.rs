@@ -33,14 +33,14 @@ use axum::{
     extract::Request,
     handler::Handler,
     http::{HeaderValue, Method, Uri, header::CONNECTION},
-    middleware::{from_fn_with_state, map_response},
+    middleware::{Next, from_fn, from_fn_with_state, map_response},
     response::{IntoResponse, Response},
     routing::{any_service, get, post},
 };
 use futures::{FutureExt, Stream, StreamExt};
 use lattice_consensus::Finalized;
 use lattice_http::{
-    server::{Limits, Site},
+    server::{Caller, Limits, Site},
     wire::{DIRECT, GENESIS_HEADER},
 };
 use lattice_validator::Handle;
@@ -204,8 +204,11 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     });
     let guard = from_fn_with_state(api.clone(), moved::guard);
     let floor = from_fn_with_state(api.clone(), chain_proof::from_height);
+    let reader = from_fn(async |request, next: Next| {
+        lattice_validator::READER.scope(Caller::current().0, next.run(request)).await
+    });
     let site = Site { limits: api.limits.clone(), reads: api };
-    site.router(own, Document::openapi()).layer(guard).layer(floor).layer(stamp)
+    site.router(own, Document::openapi()).layer(reader).layer(guard).layer(floor).layer(stamp)
 }
 
 /// Serves the router that `started` gives. A start can wait for its disk for any time, and a

@@ -120,7 +120,8 @@ impl Handle {
     }
 
     async fn lookup(&self, query: Query) -> Result<BlockRecord, Failure> {
-        let answer = self.ask(|reply| Request::Reads(ReadsRequest::Lookup(query, reply))).await;
+        let by = crate::READER.try_get().unwrap_or([0; 4].into());
+        let answer = self.ask(|reply| Request::Reads(ReadsRequest::Lookup(query, by, reply))).await;
         let record = answer.unwrap_or(Err(Failure::Busy))?;
         // Only a cache here. If the disk has failed, the follower stops the validator.
         let _ = self.0.archive.put(record.clone()).await;

@@ -9,15 +9,17 @@ mod tests;
 
 use crate::{
     BlockRecord,
-    bucket::Bucket,
     context::Context,
-    reads::absence::{Denials, Failure, Nonce},
+    reads::{
+        absence::{Denials, Failure, Nonce},
+        commons::Commons,
+    },
     wire::{Found, Message, Query},
 };
 use lattice_net::To;
 use lattice_protocol::{BlockId, Digest, SignedHeader, Signers, ValidatorIndex};
 use lattice_relay::State;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::IpAddr};
 use tokio::sync::oneshot;
 
 /// Clients may start 500 lookups a second. That is half of what a peer will answer, and so leaves
@@ -25,7 +27,6 @@ use tokio::sync::oneshot;
 const LOOKUP_PRICE_US: u64 = 2000;
 /// Their last waves may take 5,000 messages a second.
 const MESSAGE_PRICE_US: u64 = 200;
-const BURST_US: u64 = 1_000_000;
 /// How long a peer's records are ignored after a forged one, since the event loop verifies each.
 const FORGERY_MS: u64 = 30_000;
 /// A liar can lead a genuine proof through any number of later relay headers, and it would be stored.
@@ -35,9 +36,15 @@ pub const USUAL_HEADERS: usize = 16;
 pub type Reply = oneshot::Sender<Result<BlockRecord, Failure>>;
 
 pub enum Waiter {
-    Client(Reply),
+    Client(IpAddr, Reply),
     Repair(BlockId),
     ProofRepair(Query),
+}
+
+impl Waiter {
+    fn client(&self) -> Option<IpAddr> {
+        if let Self::Client(address, _) = self { Some(*address) } else { None }
+    }
 }
 
 /// Every asker has its own, because the denials in another's may be older than its question.
@@ -60,8 +67,8 @@ struct Lookup {
 #[derive(Default)]
 pub struct Lookups {
     open: BTreeMap<Nonce, Lookup>,
-    starts: Bucket,
-    last_waves: Bucket,
+    starts: Commons,
+    last_waves: Commons,
     ignored_until: BTreeMap<ValidatorIndex, u64>,
     /// The results that repair has yet to take.
     pub for_repair: Vec<(BlockId, Result<BlockRecord, Failure>)>,
@@ -74,12 +81,11 @@ impl Lookups {
     }
 
     pub fn start(&mut self, ctx: &mut Context, nonce: Nonce, query: Query, waiter: Waiter) {
-        let is_client = matches!(waiter, Waiter::Client(_));
-        if is_client && !self.starts.take(ctx.now * 1000, LOOKUP_PRICE_US, BURST_US) {
+        if !self.starts.take(waiter.client(), ctx.now, LOOKUP_PRICE_US) {
             ctx.meters.dropped("lookups_full");
             return self.answer(waiter, Err(Failure::Busy));
         }
-        let thresholds = ctx.thresholds();
+        let (thresholds, is_client) = (ctx.thresholds(), waiter.client().is_some());
         let mut peers = thresholds.draw(&Digest::of("lookup", &nonce), thresholds.size());
         peers.retain(|&peer| peer != ctx.me);
         peers.sort_by_key(|&peer| ctx.peers.score(peer));
@@ -138,11 +144,11 @@ impl Lookups {
     fn advance(&mut self, ctx: &mut Context, nonce: Nonce) {
         let Some(mut lookup) = self.open.remove(&nonce) else { return };
         let (asked, left) = (lookup.asked.len(), lookup.unasked.len());
-        let is_client = matches!(lookup.waiter, Waiter::Client(_));
+        let client = lookup.waiter.client();
         let sample = ctx.policy.sample_peers;
         // Repair goes on, since another peer may have a ruling or a better header.
         let is_satisfied =
-            asked >= sample && (lookup.is_ruled() || is_client && lookup.best.is_some());
+            asked >= sample && (lookup.is_ruled() || client.is_some() && lookup.best.is_some());
         if left == 0 || lookup.has_a_short_proof() || is_satisfied {
             let result = lookup.result(ctx);
             return self.answer(lookup.waiter, result);
@@ -150,7 +156,7 @@ impl Lookups {
         let price_us = left as u64 * MESSAGE_PRICE_US;
         if asked < sample {
             lookup.ask(ctx, sample - asked);
-        } else if !is_client || self.last_waves.take(ctx.now * 1000, price_us, BURST_US) {
+        } else if self.last_waves.take(client, ctx.now, price_us) {
             lookup.ask(ctx, left);
         } else {
             ctx.meters.dropped("denials_full");
@@ -161,7 +167,7 @@ impl Lookups {
 
     fn answer(&mut self, waiter: Waiter, result: Result<BlockRecord, Failure>) {
         match waiter {
-            Waiter::Client(reply) => _ = reply.send(result),
+            Waiter::Client(_, reply) => _ = reply.send(result),
             Waiter::Repair(block) => self.for_repair.push((block, result)),
             Waiter::ProofRepair(query) => self.for_proof_repair.push((query, result.ok())),
         }

@@ -2,6 +2,7 @@
 
 pub mod absence;
 mod blocks;
+pub mod commons;
 pub mod freshness;
 pub mod jobs;
 pub mod lookups;
@@ -23,7 +24,7 @@ use std::net::IpAddr;
 
 /// What a client's read needs from peers.
 pub enum ReadsRequest {
-    Lookup(Query, lookups::Reply),
+    Lookup(Query, IpAddr, lookups::Reply),
     Rebuild(Box<Header>, IpAddr, rebuilds::Reply),
 }
 
@@ -53,9 +54,9 @@ impl Reads {
 
     pub fn on_request(&mut self, ctx: &mut Context, request: ReadsRequest) {
         match request {
-            ReadsRequest::Lookup(query, reply) => {
+            ReadsRequest::Lookup(query, by, reply) => {
                 let nonce = self.next_nonce();
-                self.lookups.start(ctx, nonce, query, lookups::Waiter::Client(reply));
+                self.lookups.start(ctx, nonce, query, lookups::Waiter::Client(by, reply));
             }
             ReadsRequest::Rebuild(header, by, reply) => {
                 let nonce = self.next_nonce();

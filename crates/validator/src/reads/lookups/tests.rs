@@ -19,7 +19,7 @@ fn look_up(
 ) -> (Result<BlockRecord, Failure>, Vec<usize>) {
     let (mut lookups, mut waves) = (Lookups::default(), Vec::new());
     let (reply, mut answer) = oneshot::channel();
-    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Client(reply));
+    lookups.start(&mut h.ctx, NONCE, Query::Block(block), Waiter::Client([0; 4].into(), reply));
     for _ in 0..10 {
         for (wave, _) in h.sent() {
             waves.push(wave.len());
@@ -121,7 +121,7 @@ fn a_flood_of_clients_is_refused_and_repair_is_not() {
     let (block, query) = (BlockId::ZERO, Query::Block(BlockId::ZERO));
     let is_refused = |nonce| {
         let (reply, mut answer) = oneshot::channel();
-        lookups.start(&mut h.ctx, nonce, query.clone(), Waiter::Client(reply));
+        lookups.start(&mut h.ctx, nonce, query.clone(), Waiter::Client([0; 4].into(), reply));
         matches!(answer.try_recv(), Ok(Err(Failure::Busy)))
     };
     assert!((1..1000).any(is_refused));
@@ -142,7 +142,7 @@ fn peers_that_are_down_are_asked_last_and_not_waited_for() {
 fn only_so_many_lookups_at_once_may_ask_everybody() {
     let (mut h, mut lookups) = (Harness::new(74), Lookups::default());
     for nonce in 0..150 {
-        let waiter = Waiter::Client(oneshot::channel().0);
+        let waiter = Waiter::Client([0; 4].into(), oneshot::channel().0);
         lookups.start(&mut h.ctx, nonce, Query::Block(BlockId([1; 32])), waiter);
     }
     for _ in 0..2 {
@@ -250,5 +250,22 @@ fn a_padded_proof_is_taken_only_if_a_sample_of_peers_has_no_shorter() {
         let (result, waves) = look_up(&mut h, block, peer);
         assert_eq!(headers_in(&result.unwrap()), Some(headers), "{liars} liars");
         assert!(waves.len() <= 2, "everybody is asked");
+    }
+}
+
+/// Bug 1642.
+#[test]
+fn a_flood_from_one_address_leaves_lookups_for_another() {
+    let (mut h, mut lookups, mut nonces) = (Harness::new(4), Lookups::default(), 0..);
+    let mut is_begun = |h: &mut Harness, address: u8| {
+        let (reply, mut answer) = oneshot::channel();
+        let waiter = Waiter::Client([address; 4].into(), reply);
+        lookups.start(&mut h.ctx, nonces.next().unwrap(), Query::Block(BlockId::ZERO), waiter);
+        answer.try_recv().is_err()
+    };
+    for _ in 0..100 {
+        while is_begun(&mut h, 1) {}
+        assert!(is_begun(&mut h, 2));
+        h.pass(100);
     }
 }
