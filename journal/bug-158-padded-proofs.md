@@ -15,5 +15,10 @@ A gateway kept the last 512 proofs whatever their size, which a reader and a lia
 
 **The test.** `gateway/tests/gateway/padded_proofs.rs` failed before.
 
-**The cost, and what stays.** An honest long proof is fetched again for each reader. The reader whose request reaches the liar still gets the long proof. It is true, and cannot be cut without an earlier certificate.
+**The first reader** still got the long proof. Now a client that is given over 16 headers asks a third and one, or eight at most, and takes the shortest. That has replaced the archive's own retries.
+`a_reader_gets_a_short_proof_although_the_first_to_be_asked_pads_it` shows it. A limit on the length was not tried, since an honest proof can be long.
+
+**The cost, and what stays.** An honest long proof is fetched up to nine times for each reader. A client still downloads the liar's proof, and keeps it if all eight lie too.
 The proofs that end the gateway's own deliveries are always kept, since its statuses rest on them. A liar can add only the headers since the ruling to those. They are few unless the gateway was away, and then at most 64 blocks were waiting.
+
+**Certificates of saving.** A leader can still shift value between those of one relay block. That breaks no promise: their sum proves that each listed holder signed, as [the protocol](../docs/protocol/path.md) says, and no finality proof contains one.

@@ -29,4 +29,10 @@ The tests are `a_mover_in_a_public_network_has_nobody_call_their_own_machine`, w
 
 **The cost.** In a mostly public network, a move to a private address takes a change of the validators. The first such address has each name of the genesis looked up once.
 
-**What is left.** Nothing tells a private validator's new place from another private service. A name that has got into a genesis file, also by `change status --save`, counts as reviewed.
+## Posts
+
+A hand-in's body is a producer's choice, so a liar with a producer could send another service any bytes. Before its first post to a mover's URL, a client now reads `/v1/status` there, and posts only if a validator answers.
+That costs one round trip after a move. The test is `another_service_to_which_a_liar_has_moved_gets_no_post`.
+To allow only the genesis's own private block was not chosen. It would cut off validators that have moved already, and leave every service in that block open.
+
+**What is left.** Only a request can tell a private validator's new place from another private service, so reads still go there. A liar's name can also lead to its own server first, and to the service afterwards. A name that has got into a genesis file, also by `change status --save`, counts as reviewed.

@@ -142,6 +142,7 @@ impl Client {
         request: RequestBuilder,
         body: Bytes,
     ) -> Result<Response, Error> {
+        self.knock(to).await?;
         let (length, unanswered) = (body.len(), Arc::new(()));
         let is_wanted = Arc::downgrade(&unanswered);
         let pieces = (0..length).step_by(PIECE_BYTES).map(move |start| {

@@ -3,7 +3,9 @@
 
 use crate::{
     Client, Error,
+    remote::{MAX_LINE_BYTES, parse, read},
     resolver::{Resolver, host_of, spelled_ip},
+    wire::NodeStatus,
 };
 use lattice_names::Reach;
 use lattice_protocol::{Genesis, Location, Signed, ValidatorIndex, ValidatorSet};
@@ -24,6 +26,8 @@ pub(crate) struct Locations {
     signed: BTreeMap<ValidatorIndex, Signed<Location>>,
     /// The URLs that moves have replaced. Each takes a higher number, so they are few.
     left: BTreeMap<ValidatorIndex, BTreeSet<String>>,
+    /// The movers' URLs at which a server of this network has answered.
+    answered: BTreeSet<String>,
     pub asked: Option<Instant>,
     reach: Option<Arc<Reach>>,
     mesh_reach: Option<Arc<Reach>>,
@@ -49,6 +53,32 @@ impl Client {
         let first = self.validator_set().member(at).map(|it| &it.api);
         let api = moved.get(&at).map(|it| &it.api).or(first);
         api.map_or("", |api| api.trim_end_matches('/')).into()
+    }
+
+    /// Whether it has moved to where no validator has answered yet.
+    pub(crate) fn is_stranger(&self, at: ValidatorIndex) -> bool {
+        let (api, all) = (self.api_of(at), self.0.locations.lock());
+        all.known.contains_key(&at) && !all.answered.contains(&api)
+    }
+
+    /// Comes before each post. A liar may have moved to another service of a private network, and that
+    /// must get no body, which a producer could choose.
+    pub(crate) async fn knock(&self, at: ValidatorIndex) -> Result<(), Error> {
+        if !self.is_stranger(at) {
+            return Ok(());
+        }
+        let api = self.api_of(at);
+        let request =
+            self.0.http.get(format!("{api}/v1/status")).timeout(self.0.config.request_time);
+        let status = async {
+            let answer = self.send(at, request).await?;
+            parse::<NodeStatus>(&read(answer, MAX_LINE_BYTES).await?)
+        };
+        match Box::pin(status).await {
+            Ok(_) | Err(Error::Problem(_)) => _ = self.0.locations.lock().answered.insert(api),
+            Err(stranger) => return Err(Error::Unreachable(stranger.to_string())),
+        }
+        Ok(())
     }
 
     /// For each mover its URL in the genesis, and one other that it has left, at random. With all of
@@ -197,4 +227,23 @@ fn a_saved_genesis_has_no_mesh_address_that_validators_would_not_follow() {
         let saved = client.at_known_locations();
         assert_eq!(saved.member(1).unwrap().address, if number < 4 { first } else { address });
     }
+}
+
+/// Bug 880.
+#[cfg(test)]
+#[tokio::test]
+async fn another_service_to_which_a_liar_has_moved_gets_no_post() {
+    use reqwest::{Method, StatusCode};
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api = format!("http://{}", listener.local_addr().unwrap());
+    let (seen, methods) = std::sync::mpsc::channel();
+    let service = async move |method: Method| (seen.send(method), StatusCode::OK).1;
+    tokio::spawn(lattice_http::server::serve(listener, axum::Router::new().fallback(service)));
+    let local = |at| (at, ("127.0.0.1:1".into(), format!("{api}/{at}")));
+    let client = Client::new(net.validator_set.at((0..4).map(local)));
+    let place = Location { validator: 1, number: 1, address: "127.0.0.1:1".into(), api };
+    client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
+    _ = client.post(1, "/v1/orders", &"a command").await;
+    assert_eq!(Vec::from_iter(methods.try_iter()), [Method::GET]);
 }

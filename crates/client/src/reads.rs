@@ -14,6 +14,9 @@ const BUNDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const BUNDLE_BYTES_PER_MS: u64 = 4000;
 /// The size of rules is not known before they come. This is the usual cap of a module, in hex.
 const RULES_BYTES: u64 = 8 << 20;
+/// Nearly every proof has one relay header.
+const USUAL_HEADERS: usize = 16;
+const SECOND_OPINIONS: usize = 8;
 
 /// "Not final" is taken from a few validators, unconfirmed. So where no honest one says it, it
 /// must not count as a denial.
@@ -156,8 +159,10 @@ impl Client {
 
     /// The verified proof that a block is final, invalid or orphaned.
     pub async fn ruling(&self, id: BlockId) -> Result<Proof, Error> {
-        let read =
-            |it: Self| async move { it.first(|at| it.ruling_at(at, id, Duration::ZERO)).await };
+        let read = |it: Self| async move {
+            let ask = |at| it.ruling_at(at, id, Duration::ZERO);
+            Ok(it.unpadded(it.first(ask).await?, ask).await)
+        };
         self.in_any_epoch(read, |_, proof| Ok(proof)).await
     }
 
@@ -168,7 +173,8 @@ impl Client {
 
     /// Waits, through any outage, for the verified proof of a block's end.
     pub async fn wait_ruling(&self, id: BlockId) -> Proof {
-        self.watch(|at, wait| self.ruling_at(at, id, wait)).await
+        let proof = self.watch(|at, wait| self.ruling_at(at, id, wait)).await;
+        self.unpadded(proof, |at| self.ruling_at(at, id, Duration::ZERO)).await
     }
 
     pub(crate) async fn final_block_at(
@@ -191,11 +197,37 @@ impl Client {
     /// The verified finality proof of a chain's block with this number.
     pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
         let ask = |at| self.final_block_at(at, (chain, number), "", Duration::ZERO);
-        self.first(ask).await
+        Ok(self.unpadded(self.first(ask).await?, ask).await)
     }
 
     /// Waits, through any outage, for [`Client::final_block`].
     pub async fn wait_final_block(&self, chain: &ChainName, number: u64) -> Proof {
-        self.watch(|at, wait| self.final_block_at(at, (chain, number), "", wait)).await
+        let ask = |at, wait| self.final_block_at(at, (chain, number), "", wait);
+        self.unpadded(self.watch(ask).await, |at| ask(at, Duration::ZERO)).await
+    }
+
+    /// A liar can lead a proof through all later relay headers, and it stays genuine. So a long one
+    /// gives way to the shortest that a few others have.
+    async fn unpadded<F: Future<Output = Result<Proof, Error>>>(
+        &self,
+        mut proof: Proof,
+        ask: impl Fn(ValidatorIndex) -> F,
+    ) -> Proof {
+        let length = |proof: &Proof| proof.finality_certificate.headers.len();
+        if length(&proof) > USUAL_HEADERS {
+            let mut left = self.certain().min(SECOND_OPINIONS);
+            let judge = |answer: Result<Proof, Error>| {
+                let other = answer.ok()?;
+                if length(&other) < length(&proof) {
+                    proof = other;
+                }
+                left -= 1;
+                (left == 0 || length(&proof) <= USUAL_HEADERS).then_some(())
+            };
+            let reach = (2, self.some(self.0.config.most_asked));
+            let query = Box::pin(self.quorum_query(reach, self.silence(), ask, judge));
+            _ = tokio::time::timeout(self.0.config.request_time, query).await;
+        }
+        proof
     }
 }

@@ -171,9 +171,10 @@ impl Client {
         let request = self.request(Method::POST, to, "/v1/hand-in/ahead").body(body);
         let (request, pool) = (request.timeout(AHEAD_TIME), self.0.uploads.clone());
         let probe = self.request(Method::GET, to, "/healthz").timeout(self.0.config.request_time);
+        let is_stranger = self.is_stranger(to);
         let answer = async move {
             // One that needs no padding follows a warm hand-in that has just worked.
-            if padding_bytes > 0 && !is_direct(carry(&pool, probe).await?).await {
+            if (padding_bytes > 0 || is_stranger) && !is_direct(carry(&pool, probe).await?).await {
                 return Err(Error::Unreachable("a proxy is in the way".into()));
             }
             carry(&pool, request).await

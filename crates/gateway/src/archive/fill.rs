@@ -2,7 +2,7 @@
 //! since they expire first.
 
 use super::{ALONE, Archive, IMPLIED, WHOLE};
-use crate::{Gateway, disk::DiskError, proofs::MOST_KEPT_HEADERS};
+use crate::{Gateway, disk::DiskError};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lattice_client::{Client, describes};
@@ -14,8 +14,6 @@ use tokio::time::sleep;
 const AT_ONCE: usize = 4;
 /// After a failure, and between looks for damage that readers have found.
 const PAUSE: Duration = Duration::from_secs(1);
-/// How many more validators are asked for a proof, if one may have padded it.
-const SHORTER_TRIES: usize = 3;
 
 /// `None` if the validators no longer keep it.
 fn if_kept<T>(answer: Result<T, lattice_client::Error>) -> Result<Option<T>, Problem> {
@@ -107,15 +105,7 @@ impl<'a> Filler<'a> {
 
     pub async fn keep(&self, number: u64) -> Result<(), Problem> {
         self.gateway.until(Duration::MAX, |ledger| ledger.freshness.is_moving()).await;
-        let mut proof = self.proof(number).await?.ok_or(Code::Expired.because("just now"))?;
-        let length = |proof: &Proof| proof.finality_certificate.headers.len();
-        for _ in 0..SHORTER_TRIES {
-            if length(&proof) > MOST_KEPT_HEADERS
-                && let Ok(other) = self.client.final_block(&self.gateway.chain, number).await
-            {
-                proof = std::cmp::min_by_key(proof, other, length);
-            }
-        }
+        let proof = self.proof(number).await?.ok_or(Code::Expired.because("just now"))?;
         let bundle = self.bundle(&proof).await?;
         let write = move |archive: &Archive, _: &_| {
             match &bundle {
