@@ -64,7 +64,7 @@ fn is_followed(client: &Client, wish: &Location) -> bool {
 /// Goes on, through any outage, until a third and one show the location.
 ///
 /// An earlier command's move may still be on its way, with the next number. So a move to the present
-/// place uses that number up too, but leaves the last half of them for true moves.
+/// place uses that number up too, but fails once half of them are gone.
 async fn file(
     client: &Client,
     identity: &Identity,
@@ -82,9 +82,16 @@ async fn file(
         if let Ok(last) = client.agreed(client.certain(), ask).await {
             wish.number = last.as_ref().map_or(0, |last| last.number);
             let has_risen = wish.number > *first.get_or_insert(wish.number);
-            if last.as_ref() == Some(&wish) && (has_risen || wish.number >= MAX_MOVES / 2) {
+            let is_there = last.as_ref() == Some(&wish);
+            if is_there && (has_risen || wish.number == MAX_MOVES) {
                 return Ok(wish);
             }
+            ensure!(
+                !is_there || wish.number < MAX_MOVES / 2,
+                "it is called there now, and its last {} moves are kept for other places. So if a \
+                 move was cut short, that may still take effect: repeat it, and then move back",
+                MAX_MOVES.saturating_sub(wish.number)
+            );
             wish.number += 1;
             let key = identity.keys.seed.identity();
             let signed = Signed::new(&identity.validator_set, &key, wish.clone());
