@@ -41,7 +41,14 @@ groups:
         expr: lattice_waiting_seconds > 30
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }}: Blocks have waited 30 s for {{ $labels.step }}, although the relay chain moves."
+          summary: "{{ $labels.instance }}: Blocks of several chains have waited 30 s for {{ $labels.step }}, although the relay chain moves."
+
+      # One chain can bring this about, with slow checks or a disputed block.
+      - alert: LatticeBlockPending
+        expr: lattice_longest_pending_seconds > 60
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: An included block has waited a minute for finality."
 
       - alert: LatticeDisabled
         expr: lattice_disabled == 1
@@ -158,10 +165,10 @@ groups:
         expr: gateway_archive_lost_blocks > 0
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }}: Blocks expired before they were archived. Copy another archive over this one."
+          summary: "{{ $labels.instance }}: Blocks are damaged, or expired before they were archived. Link another archive to `import` inside this one, and restart."
 
       - alert: LatticeGatewayBlockFailed
         expr: increase(gateway_failed_total[10m]) > 0
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }}: An accepted block will never be final. The log names it."
+          summary: "{{ $labels.instance }}: An accepted block has failed, and the log names it. A dropped one may yet become final, so compare with the final tip before you send its contents again."

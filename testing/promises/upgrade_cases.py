@@ -27,7 +27,7 @@ def restart(server: Server) -> None:
 
 
 def wait_until_ready(server: Server) -> None:
-    """A closed epoch's validator is never ready, so its status tells."""
+    """A closed epoch's validator of version 2 is never ready, so its status tells."""
 
     def is_ready() -> bool:
         answer = server.net.ask(server, "/readyz")

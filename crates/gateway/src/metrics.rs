@@ -18,7 +18,7 @@ impl Gateway {
             metric("gateway_final_number", "The newest final block", ledger.final_number()),
             metric("gateway_accepted_total", "Blocks accepted", counts.accepted),
             metric("gateway_final_total", "Blocks that became final", counts.finalized),
-            metric("gateway_failed_total", "Blocks that will never be final", counts.dead),
+            metric("gateway_failed_total", "Blocks that have failed or were dropped", counts.dead),
             metric("gateway_turned_away_total", "Posts that found no room", counts.turned_away),
             metric("gateway_archive_behind_blocks", "Final blocks not yet archived", behind),
             metric("gateway_archive_lost_blocks", "Those that expired before they were", lost),

@@ -27,6 +27,7 @@ fn both_servers_give_their_release_their_room_and_what_the_alerts_name() {
         let bytes = |of| Metrics::parse(text).get(&format!("lattice_disk_{of}_bytes")).unwrap();
         assert!(0.0 < bytes("free") && bytes("free") < bytes("size"));
     }
+    assert!(Metrics::parse(&texts[0]).get("lattice_longest_pending_seconds").is_some());
     for file in ["alerts.yml", "grafana.json"] {
         let text = std::fs::read_to_string(format!("{DEPLOY}/{file}")).unwrap();
         let words = text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');

@@ -29,6 +29,8 @@ use std::sync::Arc;
 enum Life {
     /// They are about this epoch or this validator.
     Lasting,
+    /// It still keeps its bundles and proofs, so balancers must call it, and its disks be replaced in turn.
+    Serving,
     /// A block's stage lasts once it is included here.
     Status,
     /// A proof or a bundle lasts, and a denial does not.
@@ -39,7 +41,7 @@ enum Life {
 
 fn life(path: &str) -> Life {
     let Some(route) = path.strip_prefix("/v1/") else {
-        return if path == "/readyz" { Life::Ends } else { Life::Lasting };
+        return if path == "/readyz" { Life::Serving } else { Life::Lasting };
     };
     match Vec::from_iter(route.split('/'))[..] {
         ["blocks", _, "header"] | ["chains", _, "held"] | ["change" | "relay", ..] => Life::Lasting,
@@ -106,6 +108,7 @@ pub async fn guard(
     let (is_meant, reach) = (query.split('&').any(|it| it == own), Reach::of(query));
     let response = match life {
         _ if is_meant => REACH.scope(reach, next.run(request)).await,
+        Life::Serving => next.run(request).await,
         Life::Ends => until_closed(api, request, next).await?,
         _ => if_lasting(&api, life, REACH.scope(reach, next.run(request)).await).await?,
     };

@@ -38,6 +38,12 @@ pub fn finality_ms(state: &State) -> u64 {
     waits.get((waits.len() / 2).max(1)).copied().unwrap_or(0)
 }
 
+/// The longest wait of any pending block. One chain can raise it, so it warns and does not page.
+pub fn longest_ms(state: &State) -> u64 {
+    let first = state.pending().map(|block| block.timeline().included_ms).min();
+    first.map_or(0, |included_ms| state.time_ms().saturating_sub(included_ms))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -59,6 +65,7 @@ mod tests {
         assert!(finality_ms(&net.state) >= 40_000);
         (0..2).for_each(|serial| net.draw(serial));
         assert_eq!(finality_ms(&net.state), 0);
+        assert!(longest_ms(&net.state) >= 40_000, "bug 1945");
     }
 
     #[test]
