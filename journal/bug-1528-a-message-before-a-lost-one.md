@@ -6,7 +6,11 @@ A receiver had a message on disk, and slept until the sender's next bundle had e
 
 **If that block sent nothing,** `Client::anchor` failed only because it asked for the bundle. It now takes the mailbox that validators keep. The case `anchor_in_a_mailbox` failed before.
 
-**If it sent a message that is lost,** the way to the newest root needs that message's hash, which nobody has. The case `message_before_a_lost_one` is expected to fail.
+**If it sent a message that is lost,** the way to the newest root needs that message's hash, which nobody has. That stranded every message that waited, and without an anchor the rules could not even skip them.
+But the mailbox and later letters have the roots of some subtrees around the lost message. So `Client::anchor` now steps back to the start of each larger one, until one is known. All before that can be taken.
+The case `messages_far_from_a_lost_one` failed before, and now takes four of five. It costs one search for each step, with growing pauses.
+
+The kept messages within that subtree stay stranded. They are all that wait if the lost one is the last, and the count is a power of two. The case `message_before_a_lost_one` is expected to fail.
 
 | option | why not |
 |---|---|

@@ -1,5 +1,8 @@
 # Bug 1582: A backup of another network's mail was imported
 
-**Fixed in part.** The test of the gateway's fixes at 16a10202 found it. Its chains had the same names, and its letters replaced sound ones.
+**Fixed.** The test of the gateway's fixes at 16a10202 found it. Its chains had the same names, and its letters replaced sound ones.
 
-An import now verifies each letter's proof, unless that is of a later epoch than the gateway knows. It costs one check for each letter. Its test is `another_networks_mail` in `testing/promises/failover_cases.py`. It has not been run without the fix.
+An import now verifies each letter's proof, which costs one check for each. The first fix let a letter pass if it was of a later epoch than the gateway knew.
+The gateway now first looks for the newest epoch, as a command does. A letter that is later still is left out, and the backup stays for the next start. To refuse the start would also stop a true restore during an outage.
+
+Its tests are the cases `another_networks_mail` and `later_epochs_mail`. The second failed before. The first has not been run without its fix.

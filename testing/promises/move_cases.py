@@ -19,12 +19,23 @@ def move(net: Net, servers: list[Server], proxy: int = 0) -> None:
         server.kill()
         config, api = server.home / "config.toml", server.port
         mesh = api - (100 if api % 1000 < 500 else 500)
-        net.must("move", "--config", config, "--validator", f"{net.host}:{mesh + 3000}", "--api", f"http://{net.host}:{api + 3000 + proxy}")
+        net.must(
+            "move",
+            "--config",
+            config,
+            "--validator",
+            f"{net.host}:{mesh + 3000}",
+            "--api",
+            f"http://{net.host}:{api + 3000 + proxy}",
+        )
         for port in (api, mesh):
             config.write_text(config.read_text().replace(f":{port}", f":{port + 3000}"))
         server.port, server.command = api + 3000, [net.program, "validator", "--config", str(config)]
         server.start()
-        until("it votes", lambda it=server: ((net.ask(it, "/v1/status")["got"] or {}).get("validator") or {}).get("mode") == "voting")
+        until(
+            "it votes",
+            lambda it=server: ((net.ask(it, "/v1/status")["got"] or {}).get("validator") or {}).get("mode") == "voting",
+        )
         sleep(4)  # Its files and the neighbouring epochs follow within two seconds.
 
 
@@ -116,7 +127,8 @@ def replayed_moves(net: Net) -> bool:
 
 
 def moves_after_a_restore(net: Net) -> bool:
-    """A gateway has an earlier epoch's block to take up, and only its own file tells of the moves (P89, P118; bug 1742)."""
+    """A gateway has an earlier epoch's block to take up, and only its own file tells of the moves (P89, P118;
+    bug 1742)."""
     begin(net, 86400)
     bank, old = Chain(net, "bank", ""), list(net.v)
 

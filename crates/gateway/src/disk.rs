@@ -45,12 +45,17 @@ pub enum DiskError {
     )]
     ForeignArchive(PathBuf),
     #[error(
-        "the data directory {0} is no longer the one that the gateway started on, as when a disk \
+        "the directory {0} is no longer the one that the gateway started on, as when a disk \
          is mounted late. It has left that data as it is. Start it again"
     )]
     Replaced(PathBuf),
     #[error("{0} is another chain's letter, so nothing of that backup is imported")]
     ForeignLetter(PathBuf),
+    #[error(
+        "nothing shows whose backup {0} is: it has no sound `owner`, `final` or queued block. Its \
+         folder `mail` can be imported alone"
+    )]
+    Nameless(PathBuf),
     #[error("cannot use {0}: {1}")]
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. Post that block again, and name its parent")]
@@ -95,6 +100,10 @@ pub(super) struct Found {
 struct Final {
     tip: Tip,
     owner: String,
+}
+
+pub(super) fn sealed_owner(root: &Path) -> Option<String> {
+    read_json::<Final>(&root.join("final")).map(|it| it.owner)
 }
 
 pub(super) struct Disk {

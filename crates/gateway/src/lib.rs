@@ -141,7 +141,11 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    restore::import(&data, &validator_set, &chain)?;
+    if restore::has_backup(&data) {
+        // It may be from a later epoch than the genesis.
+        let newest = client.clone().newest().await.validator_set().clone();
+        restore::import(&data, vec![validator_set.clone(), newest], &chain)?;
+    }
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     restore::gather_deaths(&data, &folder, &found)?;
     restore::gather_twins(&data, &folder)?;
@@ -258,6 +262,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.log_bars() => match never {},
         never = lattice_client::workers::watch() => match never {},
         error = gateway.watch_folder() => error,
+        error = gateway.watch_archive() => error,
     }
 }
 

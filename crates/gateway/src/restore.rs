@@ -1,14 +1,19 @@
 //! Taking from a backup what the data directory lacks. A plain copy would replace sound files with
 //! damaged ones, and a new token with a revoked one.
 
+mod owners;
+#[cfg(test)]
+mod tests;
+
 use crate::{
-    crossing::{Epoch, GENESIS, TWINS, Twins, joined, locate, write_twins},
+    crossing::{GENESIS, TWINS, Twins, joined, locate, write_twins},
     disk::{DiskError, at, is_a_blocks_name, lock, unsealed, vet_format},
-    leftovers::{entries, epoch_folders},
-    mail::{OFFERED, merge_letters, vet_letters},
+    leftovers::entries,
+    mail::{OFFERED, is_own_mail, merge_letters},
 };
 use lattice_files as files;
-use lattice_protocol::{ChainName, Digest, ValidatorSet};
+use lattice_protocol::{ChainName, ValidatorSet};
+use owners::{Ours, folders, vet_release};
 use std::{
     fs,
     io::ErrorKind::NotFound,
@@ -16,17 +21,23 @@ use std::{
     sync::Arc,
 };
 
-/// Merges the folder `import`, if `data` has one, and then renames it. Its files are only read.
+const EIO: i32 = 5;
+/// A folder for files that an import has replaced although they may yet be of use.
+const ASIDE: &str = "set-aside";
+
+pub(crate) fn has_backup(data: &Path) -> bool {
+    data.join("import").symlink_metadata().is_ok()
+}
+
+/// Merges the folder `import`, and then renames it. Its files are only read. The gateway's genesis is
+/// the first of the epochs that are `known`.
 pub(crate) fn import(
     data: &Path,
-    given: &Arc<ValidatorSet>,
+    known: Vec<Arc<ValidatorSet>>,
     chain: &ChainName,
 ) -> Result<(), DiskError> {
     let source = data.join("import");
-    if source.symlink_metadata().is_err() {
-        return Ok(());
-    }
-    vet_format(data).and_then(|()| vet_format(&source))?;
+    vet_release(data).and_then(|()| vet_release(&source))?;
     let _locks = lock_all(data)?;
     let is_data = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -38,34 +49,22 @@ pub(crate) fn import(
         tracing::warn!(folder = %source.display(), "there is no backup in it");
         return Ok(());
     }
-    let (owner, is_only_mail) = (source.join("owner"), paths == [source.join("mail")]);
-    let owner = if is_only_mail {
-        String::new()
+    let mut ours = Ours { known, chain };
+    ours.learn(data).and_then(|()| ours.learn(&source))?;
+    ours.vet(data)?;
+    let mut import = Import { is_whole: true };
+    if paths == [source.join("mail")] {
+        import.mail(&ours, &source.join("mail"), &data.join("mail"))?;
+    } else if ours.vet(&source)? {
+        import.all(&ours, &source, paths, data)?;
     } else {
-        fs::read_to_string(&owner).map_err(at(&owner))?
-    };
-    // The backup may have to mend the data directory first, or to complete an import that was cut short.
-    let own = match locate(data, given) {
-        Err(DiskError::Io(..)) => given.clone(),
-        found => found?.1,
-    };
-    let (path, ending) = (data.join("owner"), format!(" {chain}\n"));
-    if fs::read(&path).is_ok_and(|it| is_sound(&path, &it) && !it.ends_with(ending.as_bytes())) {
-        return Err(DiskError::Foreign(data.into()));
+        return Err(DiskError::Nameless(source));
     }
-    let (newest, theirs) = locate(&source, given)?;
-    let known = [given.clone(), own, theirs];
-    let is_its = |epoch: &ValidatorSet| owner.ends_with(&format!(" {} {chain}\n", epoch.hash()));
-    if is_only_mail {
-        merge_mail(&source.join("mail"), &data.join("mail"), &known, chain)?;
-    } else if known.iter().any(|newest| newest.ancestry().any(is_its)) {
-        merge(paths, data)?;
-        merge(entries(&newest.join("dead"))?, &locate(data, given)?.0.join("dead"))?;
-    } else {
-        return Err(DiskError::Foreign(source));
+    if !import.is_whole {
+        tracing::warn!(folder = %source.display(), "keep the backup: the next start tries the files that were left out");
+        return Ok(());
     }
-    let mut names = (1..u32::MAX).map(|number| data.join(format!("imported-{number}")));
-    let spent = names.find(|name| name.symlink_metadata().is_err()).unwrap_or_default();
+    let spent = unused(|number| data.join(format!("imported-{number}")));
     match fs::rename(&source, &spent) {
         Ok(()) => {
             tracing::info!(folder = %spent.display(), "the backup is imported, and may be removed")
@@ -78,60 +77,162 @@ pub(crate) fn import(
     Ok(())
 }
 
-/// Only its letters show whose it is. So a mailbox counts only once a header has its root, and a tally never.
-fn merge_mail(
-    source: &Path,
-    target: &Path,
-    known: &[Arc<ValidatorSet>],
-    chain: &ChainName,
-) -> Result<(), DiskError> {
-    vet_letters(source, known, chain)?;
-    let those = |names: &[&str]| {
-        Vec::from_iter(names.iter().map(|name| source.join(name)).filter(|path| path.exists()))
-    };
-    merge(those(&["in", "out", "unproven", OFFERED]), target)?;
-    merge(
-        [entries(&source.join("mailboxes"))?, those(&["mailbox"])].concat(),
-        &target.join(OFFERED),
-    )
+fn unused(name: impl Fn(u32) -> PathBuf) -> PathBuf {
+    (1..u32::MAX).map(name).find(|name| name.symlink_metadata().is_err()).unwrap_or_default()
 }
 
-/// A backup may bring an earlier epoch's folder, whose ids the gateway in `home` has never known.
+/// `None` for a bad sector.
+fn if_readable<T>(read: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
+    match read {
+        Err(DiskError::Io(_, error)) if error.raw_os_error() == Some(EIO) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// A read error may pass, and the file may have more than the backup's.
+fn set_aside(path: &Path) -> Result<(), DiskError> {
+    let (folder, name) = (files::folder_of(path).join(ASIDE), path.file_name().unwrap_or_default());
+    let aside = unused(|number| folder.join(name).with_added_extension(number.to_string()));
+    tracing::warn!(path = %aside.display(), "a damaged file is set aside");
+    files::make_folder(&folder).and_then(|()| fs::rename(path, aside)).map_err(at(path))
+}
+
+struct Import {
+    /// No file has been left out that another try might take.
+    is_whole: bool,
+}
+
+impl Import {
+    /// `paths` are those in the root of `source`.
+    fn all(
+        &mut self,
+        ours: &Ours,
+        source: &Path,
+        mut paths: Vec<PathBuf>,
+        data: &Path,
+    ) -> Result<(), DiskError> {
+        let (theirs, mut homeless) = (folders(source)?, Vec::new());
+        folders(data)?.iter().try_for_each(|own| ours.mend_owner(own, own))?;
+        ours.mend_owner(source, data)?;
+        paths.retain(|path| !theirs.contains(path));
+        self.merge(paths, data)?;
+        for folder in &theirs[1..] {
+            let target = data.join(folder.file_name().unwrap_or_default());
+            if !ours.has_genesis(&target) {
+                if !ours.has_genesis(folder) {
+                    homeless.extend(those(folder, &["queue", "dead", TWINS]));
+                    continue;
+                }
+                let [from, to] = [folder, &target].map(|it| it.join(GENESIS));
+                let genesis = fs::read(&from).map_err(at(&from))?;
+                files::replace(&to, &genesis, files::PRIVATE).map_err(at(&to))?;
+            }
+            ours.mend_owner(folder, &target)?;
+            self.merge(entries(folder)?, &target)?;
+        }
+        // No gateway starts in a folder without a genesis, but it takes up any epoch's blocks from its own.
+        homeless.extend(theirs.last().into_iter().flat_map(|newest| those(newest, &["dead"])));
+        self.merge(homeless, &locate(data, &ours.known[0])?.0)
+    }
+
+    /// Only its letters show whose it is. So a mailbox counts only once a header has its root, and a tally never.
+    fn mail(&mut self, ours: &Ours, source: &Path, target: &Path) -> Result<(), DiskError> {
+        let mut verified = Vec::new();
+        for folder in ["in", "out"] {
+            for path in entries(&source.join(folder))?.into_iter().filter(|it| !it.is_dir()) {
+                match if_readable(is_own_mail(&path, &ours.known, ours.chain))? {
+                    Some(true) => verified.push((path, target.join(folder))),
+                    Some(false) => self.leave_out(&path, "no validator has shown its epoch"),
+                    None => self.leave_out(&path, "it cannot be read"),
+                }
+            }
+        }
+        verified.into_iter().try_for_each(|(path, folder)| self.merge(vec![path], &folder))?;
+        self.merge(those(source, &["unproven", OFFERED]), target)?;
+        let mailboxes = [entries(&source.join("mailboxes"))?, those(source, &["mailbox"])];
+        self.merge(mailboxes.concat(), &target.join(OFFERED))
+    }
+
+    fn leave_out(&mut self, path: &Path, why: &str) {
+        tracing::error!(path = %path.display(), why, "a file of the backup is left out");
+        self.is_whole = false;
+    }
+
+    fn merge(&mut self, paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
+        files::make_folder(target).map_err(at(target))?;
+        for from in paths {
+            let to = target.join(from.file_name().unwrap_or_default());
+            if ["owner", GENESIS, ASIDE].iter().any(|name| from.ends_with(name)) {
+                continue;
+            }
+            if from.is_dir() { self.merge(entries(&from)?, &to)? } else { self.file(&from, &to)? }
+        }
+        Ok(())
+    }
+
+    fn file(&mut self, from: &Path, to: &Path) -> Result<(), DiskError> {
+        let is_there = fs::exists(to).map_err(at(to))?;
+        let own = if is_there { if_readable(fs::read(to).map_err(at(to)))? } else { None };
+        let is_sound = |bytes: &[u8]| unsealed(bytes).is_some();
+        let has_it = own.as_deref().is_some_and(is_sound);
+        let bytes = match fs::read(from).map_err(at(from)) {
+            Ok(bytes) => bytes,
+            // Another block could take this one's place before the error has passed.
+            Err(error) if !has_it && files::folder_of(to).ends_with("queue") => return Err(error),
+            failed => {
+                return if_readable(failed).map(|_| self.leave_out(from, "it cannot be read"));
+            }
+        };
+        let are_twins = from.ends_with(TWINS);
+        if is_there && own.is_none() && (are_twins || is_sound(&bytes)) {
+            set_aside(to)?;
+        }
+        if are_twins {
+            let own = read_twins(&own.unwrap_or_default());
+            write_twins(to, &joined(read_twins(&bytes), &own))
+        } else if has_it {
+            merge_letters(from, to)
+        // Even a damaged file keeps its block's place.
+        } else if !is_there || is_sound(&bytes) {
+            files::replace(to, &bytes, files::PRIVATE).map_err(at(to))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn those(folder: &Path, names: &[&str]) -> Vec<PathBuf> {
+    names.iter().map(|name| folder.join(name)).filter(|path| path.exists()).collect()
+}
+
+/// A backup may bring an earlier epoch's folder, whose ids the gateway in `home` has never known. A damaged
+/// list is mended too. For a pair that is lost, the gateway asks the network, as one on a new disk does.
 pub(crate) fn gather_twins(data: &Path, home: &Path) -> Result<(), DiskError> {
-    let mut folders = epoch_folders(data)?;
-    folders.sort();
     let of = |folder: &Path| read_twins(&fs::read(folder.join(TWINS)).unwrap_or_default());
-    let earlier = folders.iter().fold(Twins::new(), |all, (_, folder)| joined(all, &of(folder)));
-    let own = Epoch::in_folder(home)?.twins.borrow().clone();
-    let all = joined(earlier, &own);
-    if all == own {
+    let earlier = folders(data)?.iter().fold(Twins::new(), |all, folder| joined(all, &of(folder)));
+    let path = home.join(TWINS);
+    let own = match fs::read(&path) {
+        Err(error) if error.kind() == NotFound => b"{}".into(),
+        json => json.map_err(at(&path))?,
+    };
+    let all = joined(earlier, &read_twins(&own));
+    if serde_json::from_slice(&own).is_ok_and(|own: Twins| own == all) {
         return Ok(());
     }
     let _locks = vet_format(home).and_then(|()| lock_all(data))?;
-    write_twins(&home.join(TWINS), &all)
+    write_twins(&path, &all)
 }
 
+/// Each pair by itself, so that damage costs only those that it has struck.
 fn read_twins(json: &[u8]) -> Twins {
-    serde_json::from_slice(json).unwrap_or_default()
-}
-
-/// A genesis and an owner have no checksum.
-fn is_sound(path: &Path, bytes: &[u8]) -> bool {
-    if path.ends_with(GENESIS) {
-        ValidatorSet::from_json(bytes).is_ok()
-    } else if path.ends_with("owner") {
-        let text = String::from_utf8_lossy(bytes);
-        matches!(Vec::from_iter(text.split([' ', '\n']))[..], [_, hash, chain, ""]
-            if hash.parse::<Digest>().is_ok() && chain.parse::<ChainName>().is_ok())
-    } else {
-        unsealed(bytes).is_some()
-    }
+    let pairs = json.split(|byte| b"{,}".contains(byte));
+    let parse = |pair: &[u8]| serde_json::from_slice::<Twins>(&[b"{", pair, b"}"].concat());
+    pairs.flat_map(parse).flatten().collect()
 }
 
 /// A gateway that runs has locked the folder of its epoch.
 fn lock_all(data: &Path) -> Result<Vec<fs::File>, DiskError> {
-    let folders = epoch_folders(data)?.into_iter().map(|(_, folder)| folder).chain([data.into()]);
-    folders.filter(|it| it.join("owner").exists()).map(|it| lock(&it)).collect()
+    folders(data)?.iter().filter(|it| it.join("owner").exists()).map(|it| lock(it)).collect()
 }
 
 /// A new disk works in `data` itself, until a backup brings the folder `home` of an epoch that is no
@@ -148,76 +249,6 @@ pub(crate) fn gather_deaths(
     vet_format(data).and_then(|()| vet_format(home))?;
     let (_locks, records) = (lock_all(data)?, entries(&data.join("dead"))?);
     let records = Vec::from_iter(records.into_iter().filter(|path| is_a_blocks_name(path)));
-    merge(records.clone(), &home.join("dead"))?;
+    Import { is_whole: true }.merge(records.clone(), &home.join("dead"))?;
     records.iter().try_for_each(|path| fs::remove_file(path).map_err(at(path)))
-}
-
-fn merge(paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
-    files::make_folder(target).map_err(at(target))?;
-    for from in paths {
-        let to = target.join(from.file_name().unwrap_or_default());
-        if from.is_dir() { merge(entries(&from)?, &to)? } else { merge_file(&from, &to)? }
-    }
-    Ok(())
-}
-
-fn merge_file(from: &Path, to: &Path) -> Result<(), DiskError> {
-    let bytes = fs::read(from).map_err(at(from))?;
-    if from.ends_with(TWINS) {
-        let mut twins = read_twins(&bytes);
-        if to.exists() {
-            twins = joined(twins, &read_twins(&fs::read(to).map_err(at(to))?));
-        }
-        return write_twins(to, &twins);
-    }
-    let is_wanted = match fs::read(to) {
-        // Even a damaged file keeps its block's place.
-        Err(error) if error.kind() == NotFound => true,
-        own => !is_sound(to, &own.map_err(at(to))?) && is_sound(from, &bytes),
-    };
-    if is_wanted {
-        return files::replace(to, &bytes, files::PRIVATE).map_err(at(to));
-    }
-    merge_letters(from, to)
-}
-
-/// Bugs 1176 and 1177.
-#[cfg(test)]
-#[test]
-fn a_backup_adds_what_is_lacking_and_replaces_nothing_sound() {
-    use lattice_relay::testing::{Net, chain};
-    let (data, network) = (tempfile::tempdir().unwrap(), Net::new(4, 0).validator_set);
-    let (data, backup) = (data.path(), data.path().join("import"));
-    let sound = format!("block\n{}\n", blake3::hash(b"block").to_hex());
-    let block = |number| format!("queue/{number:020}-{}", "0".repeat(64));
-    let pair = |digit: &str| format!(r#""{0}":"{0}""#, digit.repeat(64));
-    let [one, other, both] =
-        [pair("1"), pair("2"), pair("1") + "," + &pair("2")].map(|it| format!("{{{it}}}"));
-    let table = [
-        (TWINS.into(), Some(&*one), &*other, Some(&*both)), // Bug 1184.
-        (block(1), Some(&*sound), "damaged", Some(&*sound)),
-        (block(2), Some("damaged"), &*sound, Some(&*sound)),
-        (block(3), None, &*sound, Some(&*sound)),
-        (block(4), None, "damaged", Some("damaged")), // Bug 1584.
-        ("dead/imports".into(), None, "kept", Some("kept")), // Bug 1183.
-        ("token".into(), Some("new"), "revoked", Some("new")),
-    ];
-    for folder in [data, &backup] {
-        crate::Disk::open(folder, network.clone(), &chain(0)).unwrap();
-    }
-    for (name, own, copy, _) in &table {
-        own.iter().for_each(|own| fs::write(data.join(name), own).unwrap());
-        fs::write(backup.join(name), copy).unwrap();
-    }
-    assert!(matches!(import(data, &network, &chain(1)), Err(DiskError::Foreign(_))));
-    // Bug 1625.
-    let running = crate::Disk::open(data, network.clone(), &chain(0)).unwrap();
-    assert!(matches!(import(data, &network, &chain(0)), Err(DiskError::Locked(_))));
-    assert!(!data.join(block(3)).exists());
-    drop(running);
-    import(data, &network, &chain(0)).unwrap();
-    for (name, _, copy, kept) in table {
-        assert_eq!(fs::read_to_string(data.join(&name)).ok().as_deref(), kept, "{name}");
-        assert_eq!(fs::read_to_string(data.join("imported-1").join(name)).unwrap(), copy);
-    }
 }

@@ -24,8 +24,8 @@ impl Shelf for () {
     }
 }
 
-fn gone(tip: &Proof) -> Error {
-    Code::Expired.because(format!("the later blocks of {} have expired", tip.header.chain)).into()
+fn gone(chain: &ChainName) -> Error {
+    Code::Expired.because(format!("the later blocks of {chain} have expired")).into()
 }
 
 impl Client {
@@ -47,7 +47,8 @@ impl Client {
         Ok((tip, finality))
     }
 
-    /// An anchor for the run of the pile's messages that begins with number `first`.
+    /// An anchor for the run of the pile's messages that begins with number `first`. If a later message
+    /// is lost, it is for as much of that run as can be proven without it, or else only for skipping.
     pub async fn anchor(
         &self,
         (from, to): (&ChainName, &ChainName),
@@ -64,12 +65,18 @@ impl Client {
             None => self.source(&tip, to).await?,
         };
         let source = Source { finality, ..source };
-        let end = Some(pile.lacks(first)).filter(|end| (first + 1..source.sent()).contains(end));
-        let end = end.unwrap_or(source.sent());
-        let last = pile.letters().find(|letter| letter.numbers().end == end);
-        let known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
-        let anchor = self.joined((&tip, to), (&source, end..end), known, (pile, shelf)).await?;
-        self.genuine(anchor, to).await
+        let mut end = pile.lacks(first);
+        loop {
+            let is_inside = (first + 1..source.sent()).contains(&end);
+            end = if is_inside { end } else { source.sent() };
+            let last = pile.letters().find(|letter| letter.numbers().end == end);
+            let known = Vec::from_iter(last.into_iter().chain(pile.anchor.as_deref()).cloned());
+            match self.joined((&tip, to), (&source, end..end), known, (pile, shelf)).await {
+                // The root of a larger subtree around the lost message may be known. This is its start.
+                Err(error) if is_inside && error.code() == Some(Code::Expired) => end &= end - 1,
+                anchor => return self.genuine(anchor?, to).await,
+            }
+        }
     }
 
     /// An idle sender's last bundle expires, and its mailbox does not.
@@ -77,11 +84,12 @@ impl Client {
         if let Some(letter) = self.letter(tip, to, u64::MAX).await? {
             return Ok(letter.source);
         }
-        match self.idle_mailbox(tip.header.mailbox().ok_or_else(|| gone(tip))?).await {
-            Err(error) if error.is_lasting() => Err(gone(tip)),
-            mailbox => {
-                mailbox?.source(to, Finality::of_block(tip.clone())).ok_or_else(|| gone(tip))
-            }
+        match self.idle_mailbox(tip.header.mailbox().ok_or_else(|| gone(&tip.header.chain))?).await
+        {
+            Err(error) if error.is_lasting() => Err(gone(&tip.header.chain)),
+            mailbox => mailbox?
+                .source(to, Finality::of_block(tip.clone()))
+                .ok_or_else(|| gone(&tip.header.chain)),
         }
     }
 
@@ -128,11 +136,16 @@ impl Client {
                 Some(letter) => Some(letter),
                 None => self.letter_with(tip, to, message).await?,
             };
-            known.push(letter.filter(|letter| !known.contains(letter)).ok_or_else(|| gone(tip))?);
+            known.push(
+                letter
+                    .filter(|letter| !known.contains(letter))
+                    .ok_or_else(|| gone(&tip.header.chain))?,
+            );
         }
     }
 
-    /// The same messages under a proof of this epoch. Retired keys could have forged the one they have.
+    /// The same messages under a proof of this epoch, or the first of them if a later one is lost.
+    /// Retired keys could have forged the proof that they have.
     pub async fn renewed(
         &self,
         letter: &Letter,
@@ -147,7 +160,12 @@ impl Client {
         if numbers.is_empty() {
             return Ok(anchor);
         }
-        let joined = Letter::join([letter, &anchor], &anchor.source, numbers);
+        let (end, sent) = (anchor.numbers().end, anchor.source.sent());
+        let numbers = if end < sent { numbers.start..end } else { numbers };
+        let joined = Letter::join([letter, &anchor], &anchor.source, numbers.clone());
+        if joined.is_err() && numbers.end < end {
+            return Err(gone(letter.sender()));
+        }
         self.genuine(joined.map_err(|_| Code::WrongMail.because("the letter was never sent"))?, to)
             .await
     }

@@ -6,6 +6,7 @@ use crate::{
     disk::{DiskError, at},
     leftovers::entries,
 };
+use lattice_client::blocking;
 use lattice_protocol::{BlockId, ValidatorSet};
 use std::{convert::Infallible, ops::Range, path::Path, str::FromStr, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -23,6 +24,20 @@ impl Gateway {
             sleep(Duration::from_millis(50)).await;
         }
         tokio::join!(self.keep_checking(archive), self.import_archive()).0
+    }
+
+    /// Returns once another folder has taken the archive's place. Only a start can claim that one.
+    pub(crate) async fn watch_archive(&self) -> DiskError {
+        let Some(archive) = &self.disk.archive else { return std::future::pending().await };
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let archive = archive.clone();
+            if let Err(error @ DiskError::Replaced(_)) =
+                blocking(move || archive.is_in_place()).await
+            {
+                return error;
+            }
+        }
     }
 
     async fn import_archive(&self) {

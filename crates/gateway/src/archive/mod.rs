@@ -91,10 +91,15 @@ impl Archive {
         Ok(())
     }
 
-    fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-        if !lattice_files::is_at(&self.lock, &self.root.join("owner")).map_err(at(&self.root))? {
-            return Err(DiskError::Replaced(self.root.clone()));
+    fn is_in_place(&self) -> Result<(), DiskError> {
+        match lattice_files::is_at(&self.lock, &self.root.join("owner")).map_err(at(&self.root))? {
+            true => Ok(()),
+            false => Err(DiskError::Replaced(self.root.clone())),
         }
+    }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> Result<(), DiskError> {
+        self.is_in_place()?;
         if !fs::read(path).is_ok_and(|there| there == bytes) {
             lattice_files::replace(path, bytes, lattice_files::PUBLIC).map_err(at(path))?;
         }

@@ -158,7 +158,7 @@ impl Gateway {
 
     /// Keeps what is new in a verified letter, until its sender's pile has `most_bytes`.
     pub(super) async fn file(&self, mut letter: Letter, most_bytes: usize) -> Result<(), Problem> {
-        let from = letter.sender().clone();
+        let (from, end) = (letter.sender().clone(), letter.numbers().end);
         let is_taken = letter.source.sent() <= self.office.held.borrow().mailbox.received(&from);
         let epochs = self.epochs();
         if !is_taken && !letter.source.finality.is_fit(&epochs) {
@@ -170,7 +170,7 @@ impl Gateway {
         if is_taken {
             return Ok(());
         }
-        let trays = &self.office.trays;
+        let (trays, proven) = (&self.office.trays, letter.numbers().end);
         self.office.change(|held| {
             let first = held.mailbox.received(&from);
             let pile = held.piles.entry(from.clone()).or_default();
@@ -188,6 +188,11 @@ impl Gateway {
             }
         });
         self.write_letters(&from).await;
+        if proven < end {
+            return Err(Code::Expired.because(format!(
+                "its messages from number {proven} on have no proof in this epoch, since a later one has expired"
+            )));
+        }
         Ok(())
     }
 }

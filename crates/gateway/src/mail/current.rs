@@ -1,4 +1,4 @@
-//! Making sure that the inbox misses nothing which was final when it was asked.
+//! Making sure that the inbox and the outbox miss nothing which was final when they were asked.
 
 use super::Senders;
 use crate::{Gateway, questions::Care};
@@ -13,6 +13,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Gateway {
+    /// Waits until the gateway has all of its own chain that is final now.
+    pub(super) async fn make_current(&self) -> Result<(), Problem> {
+        let asked = std::time::Instant::now();
+        self.catch_up().await;
+        self.terms().await?;
+        self.confirm(asked).await
+    }
+
     /// Waits until the senders' blocks that are final now have been read. Gives those that have not.
     pub(super) async fn unread_senders(&self) -> Result<BTreeSet<ChainName>, Problem> {
         let unread = |(from, tip): (ChainName, Option<u64>)| async move {

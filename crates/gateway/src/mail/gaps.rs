@@ -29,6 +29,21 @@ impl Gateway {
         Ok(true)
     }
 
+    /// The same also for an archived block without a proof, whose parent's mailbox it then gives.
+    async fn keep_any(&self, number: u64) -> Result<(bool, Option<Mailbox>), Problem> {
+        let gone = match self.fetch_and_keep(number).await {
+            Err(gone @ Problem { code: Code::Expired | Code::NoRecord, .. }) => gone,
+            has_mail => return Ok((has_mail?, None)),
+        };
+        let header = self.kept_header_at(&self.chain, number).await?.ok_or(gone)?;
+        match &header.mail {
+            Some(mail) if !mail.to.is_empty() => {
+                Ok((true, Some(self.keep_implied(&header).await?)))
+            }
+            mail => Ok((mail.is_some(), None)),
+        }
+    }
+
     pub(super) async fn keep_tip(&self, tip: u64) -> Result<(), Problem> {
         if tip <= self.office.held.borrow().number {
             return Ok(());
@@ -77,7 +92,7 @@ impl Gateway {
     async fn keep_later(&self, mut whole: u64) -> Infallible {
         loop {
             let tip = self.tip_above(whole).await;
-            if self.keep_all(whole + 1, tip, |_| false).await {
+            if self.keep_all(whole + 1, tip, |_, _| false).await {
                 self.office.change(|held| held.seen.retain(|number| *number > tip));
                 whole = tip;
             }
@@ -91,11 +106,13 @@ impl Gateway {
         let (lacking, mut pause) = (Vec::from_iter(all.into_iter().flatten()), PAUSE);
         while !lacking.is_empty() {
             let mut left = lacking.clone();
-            let is_enough = move |block| {
+            let is_enough = move |block, before: Option<Mailbox>| {
                 let held = self.office.held.borrow();
                 left.retain(|(to, first)| {
                     let numbers = held.sent.get(to).and_then(|all| all.get(&Origin::Final(block)));
-                    numbers.is_none_or(|numbers| numbers.start > *first)
+                    let start =
+                        numbers.map(|it| it.start).or(before.as_ref().map(|it| it.sent(to)));
+                    start.is_none_or(|start| start > *first)
                 });
                 left.is_empty()
             };
@@ -157,15 +174,17 @@ impl Gateway {
         &self,
         first: u64,
         last: u64,
-        mut is_enough: impl FnMut(u64) -> bool,
+        mut is_enough: impl FnMut(u64, Option<Mailbox>) -> bool,
     ) -> bool {
-        let keep = |number| self.fetch_and_keep(number).map_ok(move |has_mail| (number, has_mail));
+        let keep = |number| self.keep_any(number).map_ok(move |kept| (number, kept));
         let mut all = stream::iter((first..=last).rev()).map(keep).buffered(PEERS_AT_ONCE);
         let (mut is_whole, mut gone_in_a_row) = (true, 0);
         // Only blocks that were on their way together can expire out of order.
         while gone_in_a_row <= window(1) {
             match all.next().await {
-                Some(Ok((number, true))) if !is_enough(number) => gone_in_a_row = 0,
+                Some(Ok((number, (true, before)))) if !is_enough(number, before.clone()) => {
+                    gone_in_a_row = 0
+                }
                 None | Some(Ok(_)) => break,
                 Some(Err(Problem { code: Code::Expired | Code::NoRecord, .. })) => {
                     gone_in_a_row += 1

@@ -87,7 +87,9 @@ pub(super) async fn inbox(
     let end = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(0).min(LONGEST_WAIT_MS));
     let read = gateway.across(|gateway| async move {
         let mut held = gateway.office.held.subscribe();
-        let mut unread = Box::pin(gateway.unread_senders()).await?;
+        // Another producer's block may have taken what seems to wait.
+        let own = async { if parent.is_none() { gateway.make_current().await } else { Ok(()) } };
+        let (mut unread, ()) = tokio::try_join!(Box::pin(gateway.unread_senders()), Box::pin(own))?;
         loop {
             let inbox = Box::pin(gateway.inbox(parent, &unread)).await?;
             if !inbox.messages.is_empty() || Instant::now() >= end {

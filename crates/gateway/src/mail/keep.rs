@@ -122,13 +122,21 @@ impl Gateway {
     async fn renew_pile(&self, from: ChainName, pile: Pile, first: u64) -> bool {
         match self.questions.client.anchor((&from, &self.chain), (&pile, first), &()).await {
             Ok(anchor) => {
-                self.office.change(|held| {
-                    if let Some(pile) = held.piles.get_mut(&from) {
-                        self.office.trays.add(pile.anchor.insert(anchor.into()).clone());
+                let epochs = self.epochs();
+                let is_fit = self.office.change(|held| {
+                    let Some(pile) = held.piles.get_mut(&from) else { return true };
+                    let (reach, old) =
+                        (pile.reach(first, &epochs), pile.anchor.replace(anchor.into()));
+                    // A message that was lost since the last one may keep it from proving as many.
+                    if pile.reach(first, &epochs) < reach {
+                        pile.anchor = old;
+                    } else if let Some(anchor) = &pile.anchor {
+                        self.office.trays.add(anchor.clone());
                     }
+                    pile.is_fit(first, &epochs)
                 });
                 self.write_letters(&from).await;
-                true
+                is_fit
             }
             Err(error) => {
                 tracing::warn!(%from, %error, "the proof of a sender's waiting letters cannot be renewed now");

@@ -1,45 +1,35 @@
 //! A backup's files of letters: whose they are, and what they have beyond those of the same names.
 
 use super::store::{Sent, read};
-use crate::{
-    disk::{DiskError, write_sealed},
-    leftovers::entries,
-};
+use crate::disk::{DiskError, write_sealed};
 use lattice_mail::Letter;
 use lattice_protocol::{ChainName, ValidatorSet, encode};
 use std::{cmp::Reverse, path::Path, sync::Arc};
 
-/// Fails if the folder `mail` has a letter that `chain` has neither sent nor received.
-pub(crate) fn vet_letters(
-    mail: &Path,
+/// Fails if this file of `in` or `out` has a letter that `chain` has neither received nor sent. Another
+/// network may have chains of the same names, so it is false unless the letters' epochs are `known`.
+pub(crate) fn is_own_mail(
+    path: &Path,
     known: &[Arc<ValidatorSet>],
     chain: &ChainName,
-) -> Result<(), DiskError> {
-    // Another network may have chains of the same names.
-    let is_forged = |letter: &Letter, to: &ChainName| {
-        let finality = &letter.source.finality;
-        let mut epochs = known.iter().flat_map(|it| it.ancestry());
-        epochs
-            .find(|it| it.epoch() == finality.epoch)
-            .is_some_and(|it| letter.verify(it, to).is_err())
+) -> Result<bool, DiskError> {
+    let is_sent = lattice_files::folder_of(path).ends_with("out");
+    let letters: Sent = match is_sent {
+        true => read(path)?.unwrap_or_default(),
+        false => Vec::from_iter(read(path)?.map(|letter| (chain.clone(), letter))),
     };
-    for path in entries(&mail.join("in"))? {
-        if read::<Letter>(&path)?
-            .is_some_and(|it| !it.source.is_for(chain) || is_forged(&it, chain))
-        {
-            return Err(DiskError::ForeignLetter(path));
+    let mut are_verified = true;
+    for (to, letter) in &letters {
+        let epochs = known.iter().flat_map(|it| it.ancestry());
+        let signers = epochs.filter(|it| it.epoch() == letter.source.finality.epoch);
+        let is_genuine = signers.map(|it| letter.verify(it, to).is_ok()).max();
+        let is_anothers = !letter.source.is_for(to) || is_sent && letter.sender() != chain;
+        if is_anothers || is_genuine == Some(false) {
+            return Err(DiskError::ForeignLetter(path.into()));
         }
+        are_verified &= is_genuine.is_some();
     }
-    for path in entries(&mail.join("out"))? {
-        if read::<Sent>(&path)?
-            .iter()
-            .flatten()
-            .any(|(to, it)| it.sender() != chain || is_forged(it, to))
-        {
-            return Err(DiskError::ForeignLetter(path));
-        }
-    }
-    Ok(())
+    Ok(are_verified)
 }
 
 /// Adds to the file `own` what only its `copy` has. It leaves any other kind of file alone.

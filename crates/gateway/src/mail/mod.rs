@@ -15,7 +15,7 @@ mod tally;
 mod trays;
 mod unproven;
 
-pub(super) use merge::{merge_letters, vet_letters};
+pub(super) use merge::{is_own_mail, merge_letters};
 pub(super) use posts::has_body_of;
 pub(super) use store::OFFERED;
 

@@ -89,8 +89,7 @@ impl Outbox<'_> {
 
     async fn export(&self, after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
-        gateway.catch_up().await;
-        gateway.terms().await?;
+        gateway.make_current().await?;
         let (client, number) = (&gateway.questions.client, gateway.ledger.borrow().final_number());
         if number == 0 {
             return Ok(None);

@@ -6,9 +6,9 @@
 use super::{keep::PAUSE, outbox::Outbox, store::Origin};
 use crate::{Gateway, ledger::disk_fails};
 use lattice_client::blocking;
-use lattice_http::{Problem, wire::BlockStatus};
-use lattice_mail::{Finality, Letter, Opened};
-use lattice_protocol::{BlockId, ChainName, Proof};
+use lattice_http::{Code, Problem, wire::BlockStatus};
+use lattice_mail::{Finality, Letter, Mailbox, Opened};
+use lattice_protocol::{BlockId, ChainName, Header, Proof};
 use std::convert::Infallible;
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +29,18 @@ impl Gateway {
         })
         .await;
         self.office.change(|held| held.unproven.insert((block.number, block.id)));
+    }
+
+    /// The same for an archived block that only its child shows to be final. Gives its parent's mailbox.
+    pub(super) async fn keep_implied(&self, header: &Header) -> Result<Mailbox, Problem> {
+        let (block, gone) = ((header.number, header.id()), "the archive has only its header");
+        let bundle = self.kept_bundle(block.1).await?.ok_or(Code::Expired.because(gone))?;
+        let envelope = blocking(move || Opened::new(&bundle)).await.map_err(super::wrong)?.envelope;
+        let bytes = envelope.before(&[]);
+        let write = self.in_store(move |store, disk| store.keep_unproven(disk, block, &bytes));
+        write.await.map_err(|_| disk_fails())?;
+        self.office.change(|held| held.unproven.insert(block));
+        Ok(envelope.mailbox)
     }
 
     pub(super) async fn keep_proving(&self) -> Infallible {

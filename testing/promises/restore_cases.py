@@ -1,0 +1,206 @@
+"""Cases on restoring a gateway with damaged files, and on its archive. cases.py runs them."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+from time import sleep
+from typing import Callable
+
+from acts import bring_back
+from failover_cases import send_to_the_shop, standby_of
+from gateway_cases import post_line, slow_chain, stage
+from kept_mail_cases import begin, change_validators, hand_over, mailboxes, outlast, wait_until_gone
+from letter_cases import PAYMENTS, give_archive, paying
+from mail_cases import is_sound
+from net import HERE, Net, Server
+from postman import Chain, sending, until
+
+Damage = Callable[[Path], None]
+
+
+def flip(place: int) -> Damage:
+    def strike(path: Path) -> None:
+        content = bytearray(path.read_bytes())
+        content[place] ^= 0x80
+        path.write_bytes(content)
+
+    return strike
+
+
+def spoil_the_end(path: Path) -> None:
+    path.write_bytes(path.read_bytes()[:-1] + b",\xff")
+
+
+def bad_sector(path: Path) -> None:
+    """A read of a process's own first page gives EIO."""
+    path.unlink()
+    path.symlink_to("/proc/self/mem")
+
+
+def restores(net: Net, trials: list[tuple[str, Damage]]) -> bool:
+    """Each trial damages a file of the gateway, of a backup for an empty disk (`import/`), or of a gateway
+    without one (`./`)."""
+    gateway, first = slow_chain(net)
+    ids, failed = post_line(net, gateway, first, [b"%d" % number for number in range(20)]), []
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+    until("it has followed", (gateway.data / "epoch-2").exists)
+    gateway.copy_disk()
+    twin = json.loads((gateway.data / "epoch-2/twins.json").read_text())[ids[-1]]
+    for name, damage in trials:
+        gateway.wipe()
+        if not name.startswith("import/"):
+            shutil.copytree(gateway.home / "copy", gateway.data)
+        if not name.startswith("./"):
+            shutil.copytree(gateway.home / "copy", gateway.data / "import")
+        damage(max(gateway.data.glob(name)))
+        gateway.start()
+        if (
+            not gateway.whole()
+            or stage(net, gateway, ids[-1]) != "received"
+            or not any(gateway.data.glob(f"epoch-2/queue/*{twin}"))
+        ):
+            print(name, damage.__name__, gateway.last_words()[-200:])
+            failed.append(name)
+    return not failed
+
+
+def damaged_data(net: Net) -> bool:
+    """An import mends files that are no text or cannot be read, and a damaged list of twins stops no start
+    (bugs 1941, 1942)."""
+    trials = [("epoch-2/owner", flip(0)), ("./epoch-2/twins.json", spoil_the_end)]
+    return restores(
+        net, trials + [(f"epoch-2/{name}", bad_sector) for name in ("owner", "genesis.json", "twins.json", "queue/0*")]
+    )
+
+
+def damaged_backup(net: Net) -> bool:
+    """A backup gives its blocks although its owner or its genesis is damaged (bug 1943)."""
+    trials = [
+        ("import/owner", flip(9)),
+        ("import/owner", bad_sector),
+        ("import/epoch-2/owner", flip(9)),
+        ("import/final", bad_sector),
+    ]
+    return restores(net, [*trials, ("import/epoch-2/genesis.json", flip(0))])
+
+
+def later_epochs_mail(net: Net) -> bool:
+    """A backup of `mail` from a later epoch than the genesis is taken, but not if it is another network's
+    (bug 1582)."""
+    (net.folder / "staging").mkdir()
+    staging = Net(net.folder / "staging", "staging")
+    try:
+        begin(staging, 86400)
+        theirs, _ = Chain(staging, "bank", ""), Chain(staging, "shop", "")
+        change_validators(staging, dict(enumerate(staging.v)), [0, 1, 2, 3], 2)
+        theirs.make(sending([("shop", b"staging 0"), ("shop", b"staging 1")]))
+        until("it is filed", (theirs.gateway.data / "mail/out/1").exists)
+        theirs.gateway.copy_disk()
+
+        def offer_to(gateway: Server) -> None:
+            shutil.copytree(theirs.gateway.home / "copy/mail", gateway.data / "import/mail")
+            bring_back([gateway])
+
+        theirs.gateway.wipe()
+        offer_to(theirs.gateway)
+        assert (theirs.gateway.data / "imported-1").exists()
+    finally:
+        staging.stop()
+    bank, _ = send_to_the_shop(net, b"real 0")
+    bank.gateway.kill()
+    offer_to(bank.gateway)
+    return b"real 0" in bank.insist("/outbox/shop?after=0").body
+
+
+def implied_mail(net: Net) -> bool:
+    """The sender's archive has untaken messages in blocks whose proofs it never got (P113; bug 1621)."""
+    begin(net, 10)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    give_archive(bank.gateway)
+    for body in (paying(0), b"nothing", paying(1, 2), b"nothing"):
+        bank.make(body)
+    wait_until_gone(net, "/v1/chains/bank/final/3")
+    bank.gateway.wipe()
+    for number in (1, 2, 3):
+        (proof := bank.gateway.home / f"archive/final/0/{number}.json").write_bytes(b"")
+        proof.rename(proof.with_suffix(".implied"))
+    bring_back([bank.gateway])
+    until("its letters are back", lambda: len(list(bank.gateway.data.glob("mail/out/?-" + "?" * 64))) == 2, 30)
+    return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
+
+
+def messages_far_from_a_lost_one(net: Net) -> bool:
+    """After a change, the loss of the sixth message strands at most the fifth, with which it shares a subtree
+    (P113; bug 1528)."""
+    begin(net, 10)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    bank.make(sending([("shop", b"kept")] * 5))
+    until("they are on the receiver's disk", (shop.gateway.data / "mail/in/bank.0").exists)
+    shop.gateway.kill()
+    outlast(net, bank.make(sending([("shop", b"lost")])))
+    bank.gateway.wipe()
+    new = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 4], 2)
+    until("it is inherited", lambda: all(map(mailboxes, new.values())))
+    sleep(12)  # The old epoch's proofs count for the retention at most.
+    bring_back([shop.gateway])
+    until("four are ready", lambda: shop.peer("bank")["ready"] >= 4, 30)
+    shop.make(b"", "take=bank:4")
+    return bool(shop.peer("bank")["received"] == 4)
+
+
+def late_archive(net: Net) -> bool:
+    """A gateway stops once another folder has taken its archive's place. Nor does an alert advise a copy over
+    it (P247; bugs 1840, 1841)."""
+    begin(net)
+    gateway = Chain(net, "bank", "").gateway
+    give_archive(gateway)
+    (gateway.home / "archive").rename(gateway.home / "under")
+    shutil.copytree(gateway.home / "under", gateway.home / "archive")
+    until("it has stopped", lambda: not gateway.process, 20)
+    [advice] = re.findall(
+        "ArchiveHasGaps.*?summary:([^\n]*)", (HERE.parents[1] / "deploy/alerts.yml").read_text(), re.S
+    )
+    return "Start it again" in gateway.last_words() and "`import`" in advice
+
+
+def mail_after_a_pause(net: Net) -> bool:
+    """A standby's outbox and inbox miss no block of its own chain that was final when they were asked (P211;
+    bug 1823)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    first, standby = bank.gateway, standby_of(net, "bank")
+    for number in range(4):
+        standby.pause()
+        sleep(5)  # Its open polls end without news.
+        bank.gateway = first
+        bank.make(paying(number))
+        sleep(1)
+        standby.resume()
+        bank.gateway = standby
+        if not (
+            bank.peer("shop")["sent"] == number + 1
+            if number % 2
+            else PAYMENTS[number] in bank.insist(f"/outbox/shop?after={number}").body
+        ):
+            return False
+    return hand_over(bank, shop, 0)[:1] == PAYMENTS[:1]
+
+
+def closed_by_readyz(net: Net) -> bool:
+    """A closed epoch's validator is ready, and on a new disk only once it has its data back (P60; bug 1944)."""
+    begin(net, 86400)
+    Chain(net, "bank", "").make(b"")
+    old = list(net.v)
+    change_validators(net, dict(enumerate(old)), [0, 1, 2, 3], 2)
+    until("all are ready", lambda: all(net.ask(it, "/readyz")["status"] == 200 for it in old), 60)
+    old[0].wipe()
+    old[0].start()
+    until("it says why not", lambda: "still restoring" in str(net.ask(old[0], "/readyz")["got"]), 30)
+    return bool(until("it is ready", lambda: net.ask(old[0], "/readyz")["status"] == 200, 120))
+
+
+CASES = (
+    *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
+    *(late_archive, mail_after_a_pause, closed_by_readyz),
+)
