@@ -695,6 +695,42 @@ It also read the four earlier edits that only their author had.
 | `retires` | Stricter. The excused time can only shrink. |
 | `ageing`, `freeing` | Stricter. They mark a tip's read with `over=False`, and the rule asks only whether that key is there, so it does demand 200. |
 
+## A second check, of tests and of four promises
+
+A model that wrote none of them read these changes. It ran none. The first table has those from 17f47d9e to a2351c27 that had no verdict, and some that it read again.
+
+| change | verdict | repair |
+|---|---|---|
+| `a_repeat_on_a_twins_old_id_is_not_called_untaken` takes 200 as well as 500 | **Milder.** Both are true answers, and 429 and 503 still fail. But a run that gets 200 never meets the doubt of bug 1168, and only the block's number is compared. | Repeat the post until it gets 500, and demand the first id of every 200 before that. |
+| `a_flood_displaces_only_its_own_chains_oldest_blocks`, in `disk/unrecorded.rs` | **Milder on memory,** although the first check saw only a new name. It bounded all that is kept, and now bounds only the active part. That is the recorded cost of bug 1261's fix. | Demand that exactly ten wait aside, and none once their day is pruned. |
+| `a_rival_link_of_retired_keys…` demands `RivalLink` for `OtherGenesis` | As strict. The error is still exact. | |
+| The test in `rhythm.rs` is gone | It went with the code that caused bug 1020. Two tests in `lagging.rs` demand the opposite. | |
+| `a_queue_crosses_onto_the_tips_twin…` | Stricter. It plays its old form, and one without the first file. | |
+| `inherited_mailbox`, `crossing_mail` | As strict. They wait as long for the mailbox's file, in its new place. | |
+| `mail_cases.py` and `net.py` | As strict. The program and a bank's terms can now be chosen, and are the old ones by default. The verdicts on `mail_outlives` and the token stand. | |
+| `changes/mod.rs` | As strict. It lost no line. The helper that it took from `backups.rs` also fails if a `join` ends. | |
+| `retention.rs` and `forgotten.rs` | As strict. The first still demands exactly two rebuilds, and now counts those of repair and names the askers. | |
+| `repair.rs` | The verdict stands: stricter on safety, while a restart beside a silent holder need no longer end its repair. It must end once that holder answers. | |
+
+These came after a2351c27.
+
+| change | verdict | repair |
+|---|---|---|
+| The gateway's `answers.rs`, which did not change before | As strict. `calls_losers_wrong` keeps its assertion. `a_parent_that_may_still_win_is_not_called_wrong` demands exactly 500 for 503, with the same words, so 409 still fails. The other tests that changed with the rest of bug 1013 were not read. | |
+| `a_change_completes_while_half_of_each_epoch_run_version_2` | Its assertions, limits and mix of programs are the same, and the old program needs a genesis of version 2. **Milder in one way:** the old program now makes the plan, since the new one plans only version 3. The changelog records that cost, but no test gives a new plan to an old `join`. | First demand that an old `join` refuses the new program's plan, and that the epoch stays open. |
+| The rules `same` and `proofs` take a restated block's new id | The old rules were wrong where the number of validators changes (P283). The new ones are **milder everywhere else,** since they never ask whether it changed. In any act, a second id with another `chunk_root` now passes if it has `replaces`. The record in `test_restated.py` has no change, and passes. Two final ids still fail `history`, and `bytes` and `valid` now cover the new id. | Record each successor's size, and restate a block only after one of another size has begun. Add a record without one, which must fail. |
+| The case `sluggish` posts its quick chain with `current=false` | **Milder.** Its workload changed after it failed, and the old test was not wrong: P11 holds for every chain with default settings, and this one waited 157 s. The third chain has a fifth of that rate. So bug 180 is back for plain posts. That is a recorded cost of bug 1020's fix, but no test shows it, and the known issues do not list it. | Keep the old form too, as an expected failure of bug 180, and list that bug as open. |
+| The runner of planted bugs judges side by side | As strict. Each test must still pass without its patch, and fail in the expected words with it. Each runs its own copy of the program, and the searches keep their limits. A patch that does not build now always counts as missed. | |
+
+Four promises were reworded.
+
+| promise | verdict | repair |
+|---|---|---|
+| P88 | Stronger. Under version 3 lower limits spare a queue too. A cut of time still does not, which is the open rest of bug 303. | |
+| P232 | **Weaker.** By default a gateway takes 21 blocks where it took 64, and "up to" promises no least number. The old number broke P11, so this is the recorded cost of bug 1401's fix. | Promise that it does take all that fit the burst and 30 s of the rate, up to 48 beyond the window. Name the loss under "Where the system gives less". |
+| P234 | Stronger in that the gateway starts, and **weaker on the block's place.** It took an operator to give up a confirmed block, and now a post that names the parent can. The wording allows that anywhere in the queue, while bug 1620's page allows it only for the last block. | Promise that only the same block takes the place, unless it was the queue's last and the post names its parent. Name that exception as a loss. |
+| P264 | The same under version 2. Under version 3 it is stronger for the queue, and **weaker for the owner:** on an idle chain the wait has no end. That is the recorded cost of bug 303's fix. | Promise that an upgrade to the present rules with `--from` ends the wait. Name the lost minute as a loss. |
+
 ## On a fast core
 
 `a_block_that_overruns_its_time_is_turned_away` failed, also on a2351c27: its block took under the 39 ms that any block may take, so it overran nothing. It now does twice the work, and demands the same answers.
