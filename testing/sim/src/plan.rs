@@ -2,7 +2,7 @@
 
 mod changes;
 
-pub use changes::Change;
+pub use changes::{Change, FIRST_RISING_SEED};
 
 use crate::{Conduct, Hardware, Load, Scale, Setup, Weather, storm::SMALL_SKEW_MS};
 use lattice_adversary::Behaviour;
@@ -193,8 +193,6 @@ impl Plan {
         }
         let (lies_from_ms, liars_repent) = (rng.random_range(0..3000), liars.len() > spare);
         let mut setup = Setup {
-            // Tests name low seeds, whose runs must stay. Those that a commit draws are high.
-            version: if seed < 1 << 32 { 2 } else { lattice_protocol::format::GENESIS.version },
             liars,
             chains,
             block_time_ms: *[400, 700, 1000].choose(rng).expect("paces"),
@@ -216,7 +214,11 @@ impl Plan {
         setup.chains.extend(owners);
         let changes = Vec::new();
         let plan = Self { setup, lies_from_ms, liars_repent, episodes, changes, storm_ms };
-        if seed % 8 == 3 { plan.with_changes() } else { plan }
+        match seed {
+            FIRST_RISING_SEED.. => plan.rising(),
+            _ if seed % 8 == 3 => plan.with_changes(),
+            _ => plan,
+        }
     }
 
     /// The same storm on a relay chain with the default block time and period. The plans' own are
