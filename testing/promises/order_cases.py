@@ -9,6 +9,7 @@ import signal
 import struct
 import tempfile
 import threading
+import time
 from pathlib import Path
 from typing import Any, Callable
 
@@ -186,7 +187,9 @@ def slow_for_a_group(net: Net) -> bool:
     return " ms here" in reason and ends(net, gateway, [block]) == {"dropped": 1}
 
 
-def behind_proxies(net: Net, hear: Callable[[bytes], None]) -> tuple[str, int]:
+def behind_proxies(
+    net: Net, hear: Callable[[bytes], None], loses: Callable[[str], bool] = lambda _: False
+) -> tuple[str, int]:
     """Founds a network whose orders can be heard on their way. Gives a quota that only one chain can have."""
 
     class Proxy(http.server.BaseHTTPRequestHandler):
@@ -194,6 +197,8 @@ def behind_proxies(net: Net, hear: Callable[[bytes], None]) -> tuple[str, int]:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if self.path == "/v1/orders":
                 hear(body)
+            if loses(self.path):
+                return
             connection = http.client.HTTPConnection(net.host, self.connection.getsockname()[1] + 200, timeout=30)
             connection.request(self.command, self.path, body, dict(self.headers))
             answer = connection.getresponse()
@@ -243,6 +248,47 @@ def overtaken_order(net: Net) -> bool:
     return stays_rejected("limits", "other") & stays_rejected("register", "new", MODULE, "--producer", net.keys["a"])
 
 
+def unseen_registration(net: Net) -> bool:
+    """A registration takes effect unseen, and each later try comes after its last height (bug 1900)."""
+    signed_at: list[float] = []
+
+    def is_blind() -> bool:
+        return bool(signed_at) and time.monotonic() < signed_at[0] + 35
+
+    def delay(body: bytes) -> None:
+        sent = json.loads(body)
+        if int(sent["signature"], 16):
+            signed_at.append(time.monotonic())
+            return
+        last = sent["body"]["register_until"]["last_height"]
+        while is_blind() and net.ask(net.v[0], "/v1/change")["got"]["height"] <= last:
+            time.sleep(0.1)
+
+    def hasten(gateway: Server) -> None:
+        """An idle relay chain is slower than a request's time limit."""
+        while not net.over.wait(0.05):
+            net.ask(gateway, "/v1/chains/busy/blocks", bytes(4))
+
+    behind_proxies(net, delay, lambda path: path.startswith("/v1/chains/") and is_blind())
+    net.register("busy", interval_ms=100)
+    net.thread(hasten, net.gateway("busy"))
+    keys = ("--producer", net.keys["a"], "--key", "registrar.key")
+    done = net.cli("chain", "register", "new", MODULE, *keys, genesis="proxied.json", timeout=130)
+    print(done["said"])
+    return bool(done["code"] == 0 and net.cli("chain", "show", "new")["code"] == 0)
+
+
+def second_cut(net: Net) -> bool:
+    """Under version 2, a slowed chain's second cut is as complete as its first (bug 1560)."""
+    net.n, net.version = 4, 2
+    net.found()
+    net.register("slowed")
+    cuts = ("--interval-ms=6000", "--bundle-bytes=3000", "--bundle-bytes=2000", "--fuel=100000")
+    ends = [net.cli("chain", "limits", "slowed", cut, "--key", "registrar.key") for cut in cuts]
+    print(*(end["said"] for end in ends))
+    return all(end["code"] == 0 for end in ends)
+
+
 def rejected_order(net: Net) -> bool:
     """Proxies keep the requests of a rejected registration, and deliver them once it would fit (P265; bug 1019)."""
     kept: set[bytes] = set()
@@ -259,5 +305,5 @@ def rejected_order(net: Net) -> bool:
 
 CASES = (
     *(every_order, cut_time, cut_time_spares_a_queue, spared_queue, cold_gateway, workerless_gateway, slow_for_a_group),
-    *(rejected_order, overtaken_order),
+    *(rejected_order, overtaken_order, unseen_registration, second_cut),
 )

@@ -44,6 +44,10 @@ impl State {
             if !validator_set.has_version(3) {
                 return Err(Rejection::OutOfRange("under this genesis, any last height"));
             }
+            // This very registration may have taken the name in time.
+            if self.chain(chain_update.chain()).is_some() {
+                return Err(Rejection::NameTaken);
+            }
             Rejection::at_most("the registration's last height", self.height(), last_height)?;
         }
         self.vet_update_in_change(validator_set, chain_update)?;

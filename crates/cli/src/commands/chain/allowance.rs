@@ -3,7 +3,7 @@
 use super::{LimitArgs, carry::carry_out, reservation::ReservationArgs, show};
 use crate::{network::Network, secrets};
 use anyhow::ensure;
-use lattice_protocol::{Allowance, ChainName, ChainUpdate, SigningKey, window};
+use lattice_protocol::{Allowance, ChainInfo, ChainName, ChainUpdate, Limits, SigningKey, window};
 use std::path::PathBuf;
 
 /// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
@@ -65,17 +65,8 @@ impl SetLimits {
                 }
             };
             let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
-            let saved = window(now.interval_ms.min(chain.interval_ms));
             let starts = chain.schedule.iter().map(|rules| rules.from_number);
-            // A chain that was once faster keeps its longer window, which only the new start shows.
-            let is_new = |start: &u64| now.schedule.iter().all(|old| old.from_number != *start);
-            // If an earlier order has made that start, the queue is spared from there on.
-            let spares =
-                |start: &u64| chain.outgoing.iter().any(|it| it.rules.from_number == *start);
-            let least = chain.finalized.number + saved + 1;
-            let earlier = starts.clone().filter(|start| *start >= least).find(spares);
-            let usual = starts.clone().filter(is_new).max().or(earlier).unwrap_or(0).max(least);
-            let first = from_number.unwrap_or(usual);
+            let first = from_number.unwrap_or_else(|| usual_start(&now, &chain));
             // The relay chain raises only a limit that was at the old allowance. It also leaves alone
             // a waiting cut to the same limit, unless the order names a block.
             for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
@@ -86,7 +77,8 @@ impl SetLimits {
                         && limits.memory_bytes <= asked.memory_bytes
                         && limits.bundle_bytes <= asked.bundle_bytes,
                     "the allowance is in force, but an earlier order lets block {number} keep a \
-                     higher limit. To cut it there too, repeat this with --from {number}"
+                     higher limit. To cut it there too, repeat this with --from {number}, which \
+                     drops the queued blocks from there on"
                 );
                 ensure!(
                     asked == limits,
@@ -99,6 +91,26 @@ impl SetLimits {
             show(&chain, output)
         })
     }
+}
+
+/// The first block that an order without `--from` has reached, at least. A chain that was once faster
+/// keeps its longer window, which the terms show only by where rules start.
+fn usual_start(before: &ChainInfo, after: &ChainInfo) -> u64 {
+    let least = after.finalized.number + window(before.interval_ms.min(after.interval_ms)) + 1;
+    let starts = after.schedule.iter().map(|rules| rules.from_number);
+    let is_new = |start: &u64| before.schedule.iter().all(|old| old.from_number != *start);
+    // If an earlier order has made that start, the queue is spared from there on.
+    let spares = |start: &u64| after.outgoing.iter().any(|it| it.rules.from_number == *start);
+    let earlier = starts.clone().filter(|start| *start >= least).find(spares);
+    // Version 2 spares nothing from a cut. But no block that a cut reaches keeps more.
+    let each = |it: Limits| [it.fuel, it.memory_bytes, it.bundle_bytes.into()];
+    let (old, new) = (each(before.allowance.limits), each(after.allowance.limits));
+    let is_cut = |start: &u64| {
+        let kept = each(after.rules_at(*start).limits);
+        (0..kept.len()).all(|at| new[at] == old[at] || kept[at] <= new[at])
+    };
+    let shown = starts.clone().filter(is_new).max().or(earlier);
+    shown.max(starts.clone().find(is_cut)).unwrap_or(0).max(least)
 }
 
 #[derive(clap::Args)]

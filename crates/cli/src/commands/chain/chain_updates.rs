@@ -7,7 +7,7 @@ use super::{
     show,
 };
 use crate::{network::Network, secrets};
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use lattice_client::Code;
 use lattice_protocol::{
     ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration, Reservation,
@@ -90,7 +90,9 @@ impl Register {
                 Err(error) => return Err(error.into()),
             };
             if bytes > PART_BYTES {
-                chain = upgrade(client, &key, chain, rules, Some(1)).await?;
+                chain = upgrade(client, &key, chain, rules, Some(1))
+                    .await
+                    .context("the chain is registered, and its module was to follow")?;
             }
             show(&chain, output)
         })

@@ -5,7 +5,7 @@
 //! A registration has none, and gets a last height instead.
 
 use anyhow::anyhow;
-use lattice_client::{Basis, Client, Error};
+use lattice_client::{Basis, Client, Code, Error};
 use lattice_protocol::{ChainUpdate, SignedChainUpdate, SigningKey};
 
 /// Validators agree on the relay chain's height in such steps.
@@ -41,7 +41,9 @@ impl<'a> Sending<'a> {
         if !self.signature_may_leave {
             match self.client.try_chain_update(&signed, basis).await {
                 Ok(()) => self.signature_may_leave = true,
-                Err(error) if error.is_lasting() => return Err(anyhow!(error).context(REJECTED)),
+                Err(error) if error.is_lasting() && self.is_rejection_final().await => {
+                    return Err(anyhow!(error).context(REJECTED));
+                }
                 Err(error) => return Ok(Some(error.to_string())),
             }
         }
@@ -78,6 +80,18 @@ impl<'a> Sending<'a> {
             self.signature_may_leave = false;
         }
         Ok(())
+    }
+
+    /// A registration may have been refused only for coming late, or be in force from an earlier sending.
+    async fn is_rejection_final(&mut self) -> bool {
+        let rejected = self.order.clone();
+        if !matches!(rejected, ChainUpdate::RegisterUntil { .. }) {
+            return true;
+        }
+        let is_unknown = |error: Error| error.code() == Some(Code::UnknownChain);
+        self.date().await.is_ok()
+            && self.order == rejected
+            && self.client.certain_chain(rejected.chain()).await.is_err_and(is_unknown)
     }
 
     async fn call_off(&mut self, rejection: Error) -> anyhow::Result<()> {
