@@ -7,7 +7,7 @@
 //! | stage | module |
 //! |---|---|
 //! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
-//! | when new rules begin | `starts`, `outgoing` |
+//! | when new rules begin | `starts`, `outgoing`, `stamps` |
 //! | what a later epoch starts with | `opening` |
 //! | a change of validators (R14 to R17) | `change` |
 //! | commitments to tickets | `commitments` |
@@ -59,6 +59,7 @@ mod records;
 mod rejection;
 mod reservations;
 mod shared;
+mod stamps;
 mod starts;
 mod state;
 mod strata;

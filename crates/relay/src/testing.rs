@@ -25,6 +25,14 @@ pub fn rules(variant: u64) -> Rules {
     Rules { module: lattice_executor::toy::module(variant).into(), limits }
 }
 
+pub fn beacon(validator_set: &ValidatorSet, keys: &[ValidatorKeys], height: u64) -> Beacon {
+    let mut shares = BeaconShares::new(height);
+    for (v, keys) in (0..).zip(&keys[..validator_set.thresholds().quorum()]) {
+        shares.add(v, &BeaconShare::new(validator_set, keys, height).expect("a dealt share"));
+    }
+    shares.recover(validator_set).expect("a quorum of good shares")
+}
+
 /// A clone is a fork: the same keys, with a log of its own from there on.
 #[derive(Clone)]
 pub struct Net {
@@ -248,14 +256,7 @@ impl Net {
     }
 
     pub fn beacon(&self, height: u64) -> Beacon {
-        let mut shares = BeaconShares::new(height);
-        for (v, keys) in (0..).zip(&self.keys[..self.validator_set.thresholds().quorum()]) {
-            shares.add(
-                v,
-                &BeaconShare::new(&self.validator_set, keys, height).expect("a dealt share"),
-            );
-        }
-        shares.recover(&self.validator_set).expect("a quorum of good shares")
+        beacon(&self.validator_set, &self.keys, height)
     }
 
     pub fn assignment(&self, validator: ValidatorIndex, draw: &Draw) -> Assignment {

@@ -6,9 +6,12 @@ use super::{
 };
 use crate::{Finalized, archive::Tip};
 
-use lattice_protocol::{Digest, FinalityCertificate, Finalization};
+use lattice_protocol::{ChainName, Digest, FinalityCertificate, Finalization};
 use lattice_relay::State;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Beyond either bound, the blocks that nothing needs make room, oldest view first.
 const MAX_BYTES: usize = 64 << 20;
@@ -53,12 +56,14 @@ pub enum ImportStep {
 
 pub struct Tree {
     pub tip: Tip,
+    /// The chains whose [stamps](super::stamps) rest on one peer's word.
+    pub doubted: BTreeSet<ChainName>,
     nodes: BTreeMap<Digest, Node>,
 }
 
 impl Tree {
     pub fn new(tip: Tip) -> Self {
-        Self { tip, nodes: BTreeMap::new() }
+        Self { tip, doubted: BTreeSet::new(), nodes: BTreeMap::new() }
     }
 
     pub fn get(&self, digest: &Digest) -> Option<&Node> {
@@ -77,6 +82,16 @@ impl Tree {
             finality_certificate: None,
             needed: false,
         })
+    }
+
+    pub fn is_applying(&self) -> bool {
+        self.nodes.values().any(|node| matches!(node.check, Check::Running))
+    }
+
+    /// Forgets what followed from a tip's state that was wrong.
+    pub fn check_anew(&mut self) {
+        let ended = self.nodes.values_mut().filter(|node| !matches!(node.check, Check::Running));
+        ended.for_each(|node| node.check = Check::Due);
     }
 
     /// Keeps the tree within its bounds. What the next finalization could need is never given up,
