@@ -1,7 +1,37 @@
 //! The stamps of outgoing rules, where a state cannot simply be taken at its word.
 
-use crate::{Chain, State, outgoing::FIRM_STAMP};
-use lattice_protocol::{ChainName, Digest};
+use crate::{
+    Chain, State,
+    outgoing::{FIRM_STAMP, keeps_queues},
+};
+use lattice_protocol::{ChainName, Digest, ValidatorSet};
+
+/// No order's stamp gets this high.
+const INHERITED_STAMP: u64 = u64::MAX / 2;
+
+impl Chain {
+    pub(crate) fn stamp_on_arrival(&mut self, validator_set: &ValidatorSet, steady_ms: u64) {
+        let mut order = INHERITED_STAMP;
+        for at in 0..self.outgoing.len() {
+            order += u64::from(at > 0 && !self.shares_an_upgrade(at));
+            let stamp = &mut self.outgoing[at].stamp;
+            if *stamp < FIRM_STAMP {
+                *stamp = if keeps_queues(validator_set) { order } else { steady_ms };
+            }
+        }
+    }
+
+    /// Whether one upgrade displaced these outgoing rules and those before them. Version 2 does not
+    /// tell. But only an upgrade takes a module away, and what it displaces begins at the next block.
+    fn shares_an_upgrade(&self, at: usize) -> bool {
+        let [before, own, later @ ..] = &self.outgoing[at - 1..] else { return false };
+        let mut later = later.iter().map(|it| &it.rules).chain(self.schedule().map(|it| it.1));
+        own.first_number > before.last_number
+            && own.rules.module_hash == before.rules.module_hash
+            && own.rules.hash != before.rules.hash
+            && later.all(|rules| rules.module_hash != own.rules.module_hash)
+    }
+}
 
 impl State {
     /// What the root of version 2 leaves out: each chain's stamps, with the digest of the rest of it.

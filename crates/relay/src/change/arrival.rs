@@ -8,7 +8,6 @@ use crate::{
     Event, Registered, Rejection, State,
     draft::Draft,
     modules::Chains,
-    outgoing::keeps_queues,
     shared::{Commit, Shared, commit_whole, write},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -226,10 +225,7 @@ impl Draft<'_> {
             if chain.all_rules().any(|rules| progress.refused.contains(&rules.module_hash)) {
                 chain.suspended_after = Some(chain.finalized.number);
             }
-            // Version 2 does not tell which of them one order displaced.
-            for (it, own) in chain.outgoing.iter_mut().zip(u64::MAX / 2..) {
-                it.stamp = if keeps_queues(self.validator_set) { own } else { state.now.steady_ms };
-            }
+            chain.stamp_on_arrival(self.validator_set, state.now.steady_ms);
             away.edit().remove(&chain.name);
             progress.tips.insert(chain.name.clone(), chain.finalized);
             self.events.push(Event::Arrived { chain: chain.name.clone() });

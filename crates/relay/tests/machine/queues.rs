@@ -164,29 +164,72 @@ fn no_mix_of_orders_that_name_no_block_drops_a_queued_one() {
     }
 }
 
-/// The next epoch of version 3, after these orders under version 2.
-fn risen(orders: impl FnOnce(&mut Net)) -> Net {
-    let mut old = Net::of_version(2, 4, 1);
+/// The next epoch of version 3, after these orders under this `version`.
+fn after(version: u8, orders: impl FnOnce(&mut Net)) -> Net {
+    let mut old = Net::of_version(version, 4, 1);
     orders(&mut old);
     let mut charter = old.charter(0..4, &[], old.validator_set.params().clone());
     charter.0.version = 3;
     old.hand_over(&charter)
 }
 
+/// Bug 1572.
 #[test]
-#[should_panic(expected = "it can come back")] // Open bug 1572.
 fn a_block_ends_all_that_an_upgrade_in_the_last_epoch_displaced() {
-    let mut net = risen(|old| {
-        allow(old, |it| it.limits.fuel += 1);
-        upgrade(old, rules(1), FROM_NEXT);
-    });
-    finalize(&mut net, 1);
-    assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
+    for version in [2, 3] {
+        let mut net = after(version, |old| {
+            allow(old, |it| it.limits.fuel += 1);
+            upgrade(old, rules(1), FROM_NEXT);
+        });
+        finalize(&mut net, 1);
+        assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
+    }
+}
+
+/// Orders overtake a gateway's queue under version 2, which then drains under version 3.
+#[test]
+fn no_queue_that_version_2_would_take_is_dropped_by_leaving_it() {
+    for seed in 0..16_u64 {
+        let (mut queue, mut stayed) = (Vec::new(), None);
+        let risen = after(2, |old| {
+            for step in 0..3_u64 {
+                let dice = Digest::of("dice", &(seed, step)).number();
+                let limits = old.state.chain(&chain(0)).unwrap().limits;
+                let next = order(old, Rules { limits, ..rules(dice / 2 % 3) }, FROM_NEXT);
+                match dice % 2 {
+                    0 if step < 2 => allow(old, |it| it.limits.fuel += 1),
+                    _ if old.try_step(std::slice::from_ref(&next)).is_ok() => _ = old.step(&[next]),
+                    _ => {}
+                }
+                let now = old.state.chain(&chain(0)).unwrap().info();
+                (0..dice / 6 % 3 * 9)
+                    .for_each(|_| queue.push(now.rules_at(queue.len() as u64 + 1).hash));
+            }
+            stayed = Some(old.clone());
+        });
+        let taken = |mut net: Net| {
+            let takes = |&&rules: &&Digest| {
+                net.idle(3000);
+                net.step(&net.commitments_due());
+                let block =
+                    [crate::entry(net.candidate(Header { rules, ..net.header(&chain(0), 0) }))];
+                let fits = net.try_step(&block).is_ok();
+                if fits {
+                    net.step(&block);
+                    net.approve(net.state.next_serial() - 1);
+                }
+                fits
+            };
+            queue.iter().take_while(takes).count()
+        };
+        assert_eq!(taken(risen), taken(stayed.unwrap()), "seed {seed}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "its queue is forgotten")] // Open bug 1573.
 fn a_slowed_chain_leaves_version_2_with_its_window() {
-    let net = risen(|old| [250, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms)));
+    let net =
+        after(2, |old| [250, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms)));
     assert_eq!(net.state.chain(&chain(0)).unwrap().window(), window(250), "its queue is forgotten");
 }
