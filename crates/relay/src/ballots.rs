@@ -1,12 +1,15 @@
 //! The signed votes of open disputes, kept as evidence against whichever side loses (R9).
 
-use crate::shared::{Commit, Shared, commit_whole};
+use crate::{
+    Rejection, State,
+    shared::{Commit, Shared, commit_whole},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{MAX_VOTES, Serial, Signed, ValidatorIndex, Verdict, Votes};
-use std::collections::BTreeMap;
+use lattice_protocol::{MAX_VOTES, Serial, Signed, ValidatorIndex, ValidatorSet, Verdict, Votes};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Verdicts kept for one validator. Votes beyond this count, since a dispute must always be able
-/// to end, but leave no evidence. An accusation is always kept.
+/// Verdicts kept for one validator, whatever they are about. A dispute must always be able to end, so
+/// beyond this it may still vote in each chain's first. Version 2 counts all, and keeps only accusations.
 const KEPT_VERDICTS: usize = 8 * MAX_VOTES;
 
 type Ballot = Shared<Signed<Votes>>;
@@ -26,12 +29,48 @@ impl Commit for Ballots {
     }
 }
 
+impl State {
+    /// The only disputes and trials in which this validator may vote now, unless it may in all.
+    pub fn votable(
+        &self,
+        validator_set: &ValidatorSet,
+        validator: ValidatorIndex,
+    ) -> Option<BTreeSet<Serial>> {
+        (validator_set.has_version(3) && self.ballots.are_full(validator)).then(|| {
+            let tried = self.chains().filter_map(|chain| Some(chain.lapses.on_trial.first()?.0));
+            tried.chain(self.dispute_queue()).collect()
+        })
+    }
+
+    /// Beyond the limit every verdict must count, so that the ballot is small and soon let go.
+    pub(crate) fn vet_room(
+        &self,
+        validator_set: &ValidatorSet,
+        votes: &Votes,
+    ) -> Result<(), Rejection> {
+        let Some(votable) = self.votable(validator_set, votes.validator) else { return Ok(()) };
+        let mut seen = BTreeSet::new();
+        let fits = votes.verdicts.iter().all(|&vote @ (serial, _)| {
+            let accuses = self.pending_at(serial).is_some_and(|block| block.dispute.is_none());
+            (accuses || votable.contains(&serial))
+                && self.vet_verdict(votes.validator, vote).is_ok()
+                && seen.insert(serial)
+        });
+        fits.then_some(())
+            .ok_or(Rejection::OutOfRange("for a validator with so many open votes, a verdict"))
+    }
+}
+
 impl Ballots {
-    pub fn keep(&mut self, votes: &Signed<Votes>, accuses: bool) {
-        let kept = self.0.edit().entry(votes.body.validator).or_default();
-        let verdicts: usize = kept.iter().map(|ballot| ballot.body.verdicts.len()).sum();
-        if accuses || verdicts < KEPT_VERDICTS {
-            kept.edit().push(Shared::new(votes.clone()));
+    fn are_full(&self, validator: ValidatorIndex) -> bool {
+        let kept = self.0.get(&validator).into_iter().flat_map(|kept| kept.iter());
+        kept.map(|ballot| ballot.body.verdicts.len()).sum::<usize>() >= KEPT_VERDICTS
+    }
+
+    pub fn keep(&mut self, votes: &Signed<Votes>, even_if_full: bool) {
+        let validator = votes.body.validator;
+        if even_if_full || !self.are_full(validator) {
+            self.0.edit().entry(validator).or_default().edit().push(Shared::new(votes.clone()));
         }
     }
 

@@ -118,7 +118,8 @@ impl State {
         if votes.verdicts.len() > MAX_VOTES {
             return Err(Rejection::OutOfRange("the number of verdicts"));
         }
-        best(votes.verdicts.iter().map(|&vote| self.vet_verdict(votes.validator, vote)))
+        best(votes.verdicts.iter().map(|&vote| self.vet_verdict(votes.validator, vote)))?;
+        self.vet_room(validator_set, votes)
     }
 
     pub(crate) fn vet_verdict(
@@ -183,7 +184,7 @@ impl Draft<'_> {
             };
         }
         if !self.state.is_disabled(voter) {
-            self.state.ballots.keep(votes, accuses);
+            self.state.ballots.keep(votes, accuses || self.validator_set.has_version(3));
         }
         Ok(())
     }

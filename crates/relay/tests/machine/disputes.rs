@@ -162,15 +162,24 @@ fn a_flood_is_one_dispute_for_each_accuser_and_the_real_one_comes_first() {
 
 #[test]
 fn padded_votes_cannot_swell_the_state_and_still_count() {
-    let mut net = Net::new(31, 30);
-    for v in 1..31 {
-        let serial = net.include(&chain(usize::from(v) - 1));
-        net.step(&[net.votes(v, &[(serial, Invalid)])]);
+    for version in [2, 3] {
+        let mut net = Net::of_version(version, 31, 30);
+        for v in 1..31 {
+            let serial = net.include(&chain(usize::from(v) - 1));
+            net.step(&[net.votes(v, &[(serial, Invalid)])]);
+        }
+        let before = encode(&net.state).len();
+        let mut all =
+            Vec::from_iter((0..30).map(|serial| net.votes(0, &[(serial, Valid); MAX_VOTES])));
+        if version == 3 {
+            // It keeps every vote, so it takes no padding beyond the limit.
+            assert!(matches!(net.try_step(&all[..9]), Err(Rejection::OutOfRange(_))));
+            all.splice(8.., (8..30).map(|serial| net.votes(0, &[(serial, Valid)])));
+        }
+        net.step(&all);
+        assert!(net.state.pending().all(|block| block.has_voted(0)));
+        assert!(encode(&net.state).len() < before + if version == 3 { 21_000 } else { 20_000 });
     }
-    let before = encode(&net.state).len();
-    net.step(&Vec::from_iter((0..30).map(|serial| net.votes(0, &[(serial, Valid); MAX_VOTES]))));
-    assert!(net.state.pending().all(|block| block.has_voted(0)));
-    assert!(encode(&net.state).len() < before + 20_000);
 }
 
 #[test]

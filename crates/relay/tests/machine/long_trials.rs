@@ -77,13 +77,17 @@ fn a_lapsed_block_that_was_valid_can_still_become_final() {
 }
 
 #[test]
-#[should_panic(expected = "it goes unpunished")] // Open bug 1602.
 fn a_liar_that_pads_its_votes_is_punished_for_a_false_one() {
     let mut net = Net::new(4, 1);
-    let slow = [0; 9].map(|_| net.include(&chain(0)));
+    let slow = [0; 10].map(|_| net.include(&chain(0)));
     net.lapse(slow[0]);
-    for &serial in &slow[1..] {
+    for &serial in &slow[2..] {
         net.step(&[net.votes(3, &[(serial, Valid); MAX_VOTES])]);
+    }
+    // Nothing may make its further ballots large, or keep them for longer.
+    for padding in [slow[0], slow[1], slow[2], Serial::MAX] {
+        let padded = net.votes(3, &[(slow[0], Invalid), (padding, Invalid)]);
+        assert!(matches!(rejection(&net, padded), Rejection::OutOfRange(_)));
     }
     net.step(&votes(&net, [3], slow[0], Invalid));
     net.step(&votes(&net, 0..3, slow[0], Valid));
