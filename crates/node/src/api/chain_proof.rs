@@ -109,8 +109,7 @@ pub async fn voucher(
         }
     };
     // A chain that is on its way from the last epoch is not absent.
-    let is_sure =
-        state.moved_to().is_none() && (state.is_settled() || state.chain(&name).is_some());
+    let is_sure = state.moved_to().is_none() && state.knows_of(&name);
     is_sure.then(|| Json(of(&state))).ok_or_else(super::moved::away)
 }
 

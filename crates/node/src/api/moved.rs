@@ -98,9 +98,13 @@ pub async fn guard(
     if life == Life::Lasting {
         return Ok(next.run(request).await);
     }
-    let is_settled = api.validator.state().is_settled();
+    let state = api.validator.state();
+    let name =
+        path.strip_prefix("/v1/chains/").and_then(|rest| rest.split('/').next()?.parse().ok());
+    let is_sure = name.map_or(state.is_settled(), |name| state.knows_of(&name));
+    drop(state);
     api.link()?;
-    if !is_settled && path == "/v1/chains" {
+    if !is_sure && path == "/v1/chains" {
         return Err(away());
     }
     let own = format!("epoch={}", validator_set.epoch());
@@ -113,7 +117,7 @@ pub async fn guard(
         _ => if_lasting(&api, life, REACH.scope(reach, next.run(request)).await).await?,
     };
     let is_unknown = response.extensions().get() == Some(&Code::UnknownChain);
-    Ok(if is_unknown && !is_settled { away().into_response() } else { response })
+    Ok(if is_unknown && !is_sure { away().into_response() } else { response })
 }
 
 async fn until_closed(api: Arc<Api>, request: Request, next: Next) -> Result<Response, Problem> {

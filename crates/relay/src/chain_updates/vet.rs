@@ -56,7 +56,7 @@ impl State {
             ChainUpdate::Register(registration)
             | ChainUpdate::RegisterUntil { registration, .. } => {
                 vet_one_part(&registration.rules)?;
-                self.vet_registration(validator_set, registration)?;
+                self.with_away_chains().vet_registration(validator_set, registration)?;
                 let is_early = self.awaits_first_beacon(validator_set);
                 (!is_early).then_some(()).ok_or(Rejection::Awaits("the network's first beacon"))
             }

@@ -109,6 +109,11 @@ impl State {
         self.changes.arrivals.as_ref().is_some_and(|arrivals| arrivals.away.contains_key(chain))
     }
 
+    /// Whether this state can tell if such a chain exists. A closed predecessor registers no more.
+    pub fn knows_of(&self, chain: &ChainName) -> bool {
+        self.is_settled() || self.closing().is_some() && !self.is_away(chain)
+    }
+
     /// As if every chain had arrived. Their allowances are frozen, so their room is known.
     pub(crate) fn with_away_chains(&self) -> Cow<'_, Self> {
         let mut whole = Cow::Borrowed(self);

@@ -135,8 +135,8 @@ impl State {
         }
     }
 
-    /// An opening must stay true of the modules and the allowances. And until its chains have all
-    /// arrived, a successor calls no name unknown. In version 2 it shares out no room either.
+    /// An opening must stay true of the modules and the allowances. A successor that may yet lapse
+    /// registers nothing. In version 2 it shares out no room until its chains have all arrived.
     pub(crate) fn vet_update_in_change(
         &self,
         validator_set: &ValidatorSet,
@@ -146,7 +146,9 @@ impl State {
         self.vet_serves(update.chain())?;
         let waits = match update {
             SetProducers { .. } | SetSuspended { .. } => false,
-            Register(_) | RegisterUntil { .. } if !self.is_settled() => true,
+            Register(_) | RegisterUntil { .. } if !self.is_settled() => {
+                !validator_set.has_version(3) || self.closing().is_none()
+            }
             SetAllowance { .. } if !self.is_settled() => !validator_set.has_version(3),
             _ => matches!(self.changes.phase, Phase::Adopted(_)),
         };

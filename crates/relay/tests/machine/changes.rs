@@ -340,11 +340,11 @@ fn forged_early_replayed_and_late_arrivals_change_nothing() {
         lattice_protocol::finalize_as(&new.validator_set, &new.keys, header).unwrap();
     assert_eq!(rejection(&new, arrival(usurped)), FORGED_ARRIVAL);
 
+    let key = new.producer.public();
+    let register = |name| ChainUpdate::Register(Registration::new(name, key, rules(0)));
+    assert_eq!(rejection(&new, new.chain_update(&new.registrar, register(chain(3)))), PAUSED);
     new.step(&[arrival(good.clone())]);
     assert_eq!(rejection(&new, arrival(good)), Rejection::Duplicate);
-    let register =
-        |name| ChainUpdate::Register(Registration::new(name, new.producer.public(), rules(0)));
-    assert_eq!(rejection(&new, new.chain_update(&new.registrar, register(chain(3)))), PAUSED);
     let usurper = new.chain_update(&new.registrar, register(chain(2)));
     assert_eq!(rejection(&new, usurper), Refusal::Away.into());
     new.adopt(&plus(&new, 1).0, 0);

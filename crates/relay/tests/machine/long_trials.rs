@@ -6,7 +6,7 @@ use lattice_protocol::{
     *,
 };
 use lattice_relay::{
-    Rejection,
+    Refusal, Rejection,
     testing::{Net, chain, rules},
 };
 
@@ -40,14 +40,27 @@ fn a_trial_in_the_last_epoch_holds_up_no_other_chains_limits_and_keeps_its_own_r
 }
 
 #[test]
-#[should_panic(expected = "it waits for the trial")] // Open bug 1600.
 fn a_trial_in_the_last_epoch_holds_up_no_registration() {
-    let net = waiting(3);
-    let new = ChainUpdate::Register(Registration::new(chain(2), net.producer.public(), rules(0)));
-    assert!(
-        net.try_step(&[net.chain_update(&net.registrar, new)]).is_ok(),
-        "it waits for the trial"
-    );
+    let register = |net: &Net, index| {
+        let new = Registration::new(chain(index), net.producer.public(), rules(0));
+        net.chain_update(&net.registrar, ChainUpdate::Register(new))
+    };
+    let mut net = waiting(3);
+    assert_eq!([1, 2].map(|index| net.state.knows_of(&chain(index))), [false, true]);
+    assert_eq!(rejection(&net, register(&net, 1)), Refusal::Away.into());
+    assert!(net.try_step(&[register(&net, 2)]).is_ok(), "it waits for the trial");
+    net.step(&[grant(&net, 0)]);
+    assert!(matches!(rejection(&net, register(&net, 2)), Rejection::Limit { .. }));
+    let old = waiting(2);
+    assert!(matches!(rejection(&old, register(&old, 2)), Rejection::Awaits(_)));
+}
+
+#[test]
+#[should_panic(expected = "it waits for the trial")] // Open bug 1600.
+fn a_trial_in_the_last_epoch_holds_up_no_further_change() {
+    let mut net = waiting(3);
+    net.adopt(&net.charter(0..4, &[], net.validator_set.params().clone()).0, 0);
+    assert!(net.state.frozen_opening().is_some(), "it waits for the trial");
 }
 
 /// If a trial counted as its accuser's open accusation, nobody could open this last dispute.
