@@ -10,7 +10,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
     BlockId, ChainName, Dropped, Header, Limits, MAX_PRODUCERS, PublicKey, Registration,
-    Reservation, Serial, Tip, window,
+    Reservation, Serial, Tip, ValidatorSet, window,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -177,8 +177,13 @@ impl Chain {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
 
-    pub(crate) fn spend_token(&mut self, header: &Header, time_ms: u64) {
-        let price_ms = self.weight_ms(header).div_ceil(REFILL_SPEED.into());
+    pub(crate) fn spend_token(
+        &mut self,
+        validator_set: &ValidatorSet,
+        header: &Header,
+        time_ms: u64,
+    ) {
+        let price_ms = self.price_ms(validator_set, header).div_ceil(REFILL_SPEED.into());
         self.full_ms = self.full_ms.max(time_ms).saturating_add(price_ms);
     }
 

@@ -4,7 +4,7 @@
 //! count too, since any block that is not final can be accused.
 
 use crate::{Chain, Refusal, State, work::Work};
-use lattice_protocol::{Allowance, Header};
+use lattice_protocol::{Allowance, Header, ValidatorSet};
 
 impl Chain {
     fn work_of(&self, header: &Header) -> Work {
@@ -15,6 +15,19 @@ impl Chain {
     /// is above its mean.
     pub fn weight_ms(&self, header: &Header) -> u64 {
         weight_ms(&self.allowance(), header)
+    }
+
+    /// What this block takes of the chain's rate. One that a cut of the bundles spares pays as if it
+    /// kept to the cut. That is one queue at most, and its credit and its pace still count it in full.
+    pub fn price_ms(&self, validator_set: &ValidatorSet, header: &Header) -> u64 {
+        let ahead = self.rules_at(self.last_saved() + 1).rules.limits.bundle_bytes;
+        let most = if validator_set.has_version(3) {
+            ahead.max(self.limits.bundle_bytes)
+        } else {
+            u32::MAX
+        };
+        let cpu_ms = header.time_ms(self.reservation.cpu_ms);
+        weigh(&self.allowance(), Work::block(cpu_ms, header.bundle_bytes.min(most)))
     }
 
     pub fn most_weight_ms(&self) -> u64 {

@@ -74,6 +74,30 @@ fn a_lower_quota_spares_a_queued_blocks_module_whose_room_nobody_else_gets() {
     net.step(&[rest]);
 }
 
+/// Bug 1630. A cut that begins far ahead must not buy large blocks at the price of small ones.
+#[test]
+fn only_the_queue_that_a_cut_of_bundles_spares_pays_as_if_it_kept_to_it() {
+    let price_ms = |version, from_number| {
+        let mut net = Net::of_version(version, 4, 1);
+        let large = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
+        let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
+        (allowance.limits.bundle_bytes, allowance.reservation.mean_bundle_bytes) = (1000, None);
+        allowance.burst = 1;
+        let cut =
+            ChainUpdate::LowerAllowance { chain: chain(0), sequence: 0, allowance, from_number };
+        net.step(&[net.chain_update(&net.producer, cut)]);
+        net.step(&[crate::entry(net.candidate(large))]);
+        let next = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
+        assert!(matches!(
+            net.state.admit(&net.sign(next)),
+            Err(lattice_relay::Refusal::Credit { .. })
+        ));
+        net.state.chain(&chain(0)).unwrap().next_token_ms() - net.state.time_ms()
+    };
+    assert_eq!(price_ms(3, None), 3000);
+    assert!(price_ms(3, Some(1000)) > 150_000 && price_ms(2, None) > 150_000);
+}
+
 /// Bugs 1571 and 1572.
 #[test]
 fn a_block_under_an_upgrade_ends_what_earlier_limits_spared_and_not_what_later_ones_did() {
