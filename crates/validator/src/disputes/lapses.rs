@@ -46,7 +46,7 @@ pub fn inquiry(pending: &Arc<Pending>) -> Option<Owed> {
 }
 
 /// Of each chain on trial, the first block that lacks this validator's verdict. All validators take
-/// them in the same order, and one at a time.
+/// them in the same order.
 pub fn trials(ctx: &Context, is_adopting: impl Fn(Serial) -> bool) -> Vec<Owed> {
     let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
     for block in ctx.state.trials().filter(|_| ctx.may_sign()) {
