@@ -31,11 +31,15 @@ const PAUSE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// A validator stores a snapshot within so many relay blocks, with some to spare.
 const SNAPSHOT_HEIGHTS: u32 = 120;
+/// The first release cannot refuse orders, so an owner could overtake every snapshot.
+const WAITS_FOR_AN_OWNER: usize = 2;
 /// A queued block is included within this, once its chain's rate allows it.
 const INCLUSION_TIME: Duration = Duration::from_secs(5);
 const CHAINS_AT_ONCE: usize = 8;
 
 type Notes = BTreeMap<ChainName, Note>;
+/// The sequence numbers of each chain's owner for which a signing has waited.
+type Awaited = BTreeMap<ChainName, Vec<u64>>;
 
 pub struct Registrar {
     network: Network,
@@ -166,6 +170,15 @@ impl Registrar {
         Ok(new)
     }
 
+    /// Names the chains whose owners have given orders that the signed state lacks, if there are any.
+    pub async fn overtaken(&self) -> Result<Option<String>> {
+        let bytes = read_json::<Package>(&self.folder.join(PACKAGE))?.contents.snapshot;
+        Ok(self
+            .network
+            .ordered_since(&Snapshot::read(self.network.validator_set(), &bytes)?)
+            .await?)
+    }
+
     async fn gather(&self, data: &Path) -> Result<Contents> {
         let old = self.network.validator_set();
         let (mut notes, plan) = (self.noted()?, read_json::<Plan>(&self.folder.join(PLAN))?);
@@ -177,13 +190,7 @@ impl Registrar {
                 notes.contains_key(&name) && !self.network.terms(&name).await?.has_fuel();
             ensure!(is_sealed, "{name} is not sealed; run `lattice change seal` again");
         }
-        let height_time = Duration::from_millis(1000 + u64::from(old.params().block_time_ms));
-        let sealed = self.patiently(height_time * SNAPSHOT_HEIGHTS, async || {
-            self.sealed_snapshot(data)
-                .await
-                .context("the validator has yet to store the sealed state")
-        });
-        let (snapshot, bytes) = sealed.await?;
+        let (snapshot, bytes) = self.last_snapshot(data).await?;
         let (mut terms, mut proofs) = (BTreeMap::new(), BTreeMap::new());
         for now in self.patiently(PATIENCE, async || Ok(self.network.standings().await?)).await? {
             let mut note = notes.remove(&now.name).context("a chain is new; seal it too")?;
@@ -204,7 +211,36 @@ impl Registrar {
         Ok(Contents { version, plan, terms, proofs, offences: offences.await?, snapshot: bytes })
     }
 
-    async fn sealed_snapshot(&self, data: &Path) -> Result<(Snapshot, Vec<u8>)> {
+    /// One with every owner's orders, but for those that overtake a snapshot yet again. So it never
+    /// lacks an order from before this call.
+    async fn last_snapshot(&self, data: &Path) -> Result<(Snapshot, Vec<u8>)> {
+        let block_time_ms = self.network.validator_set().params().block_time_ms;
+        let patience = Duration::from_millis(1000 + u64::from(block_time_ms)) * SNAPSHOT_HEIGHTS;
+        let mut awaited = Awaited::new();
+        loop {
+            let sealed = self.patiently(patience, async || {
+                self.sealed_snapshot(data, &awaited)
+                    .await
+                    .context("the validator has yet to store the sealed state")
+            });
+            let (snapshot, bytes) = sealed.await?;
+            let all =
+                self.patiently(PATIENCE, async || Ok(self.network.standings().await?)).await?;
+            let mut is_last = true;
+            for (then, now) in snapshot.chains.iter().zip(all) {
+                let sequences = awaited.entry(now.name).or_default();
+                if then.sequence < now.sequence && sequences.len() < WAITS_FOR_AN_OWNER {
+                    sequences.push(now.sequence);
+                    is_last = false;
+                }
+            }
+            if is_last {
+                return Ok((snapshot, bytes));
+            }
+        }
+    }
+
+    async fn sealed_snapshot(&self, data: &Path, awaited: &Awaited) -> Result<(Snapshot, Vec<u8>)> {
         let bytes = snapshots_in(data)?.into_iter().next().context("it has no snapshot")?;
         let snapshot = Snapshot::read(self.network.validator_set(), &bytes)?;
         snapshot.check_sealed()?;
@@ -213,9 +249,12 @@ impl Registrar {
             self.network.stands_at(&snapshot).await?,
             "chains have changed since height {height}"
         );
-        if let Some(names) = self.network.ordered_since(&snapshot).await? {
-            bail!("the owners of {names} have given orders since height {height}");
-        }
+        let behind = snapshot
+            .chains
+            .iter()
+            .filter(|it| awaited.get(&it.name).and_then(|all| all.last()) > Some(&it.sequence));
+        let names = Vec::from_iter(behind.map(|it| it.name.to_string())).join(", ");
+        ensure!(names.is_empty(), "the owners of {names} have given orders since height {height}");
         Ok((snapshot, bytes))
     }
 

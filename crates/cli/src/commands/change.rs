@@ -124,17 +124,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.network.output().print(&json!({"changed": changed, "suspended": suspended}), text)
         }
         Step::Sign { registrar: args, data } => {
-            let hash = args.run(async |registrar| registrar.sign(&data).await)?.hash();
+            let (hash, overtaken) =
+                args.run(async |it| Ok((it.sign(&data).await?.hash(), it.overtaken().await)))?;
+            // It is signed whether or not the old network still answers, and `accept` asks again.
+            let note = overtaken
+                .ok()
+                .flatten()
+                .map_or(String::new(), |names| format!("\n{}", give_again(&names)));
             let folder = args.folder.display();
             let text = format!(
                 "the new genesis is {hash}; give {folder}/carry-over.json to the operators, and \
-                 {folder}/genesis.json to the teams"
+                 {folder}/genesis.json to the teams{note}"
             );
             args.network.output().print(&json!({"genesis": hash}), text)
         }
         Step::Accept(args) => args.run(),
         Step::Gateway(args) => args.run(),
     }
+}
+
+fn give_again(names: &str) -> String {
+    format!(
+        "the owners of {names} gave the old network orders after the signed state, and must give \
+         them to the new one again"
+    )
 }
 
 fn each(chains: &[ChainName], words: &str) -> String {
@@ -165,10 +178,7 @@ impl Accept {
         ensure!(stands, "{}: the old network's chains have changed since its snapshot", refused());
         // The signing cannot be undone, so a refusal would let one owner stop all chains for good.
         if let Some(names) = runtime.block_on(old.ordered_since(&snapshot))? {
-            println!(
-                "the owners of {names} gave the old network orders after the signing, and must give \
-                 them to the new one again"
-            );
+            println!("{}", give_again(&names));
         }
 
         let identity = Identity::new(new, secrets::read(&old_config.keys)?)?;

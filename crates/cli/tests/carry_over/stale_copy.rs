@@ -37,7 +37,6 @@ fn a_carry_over_leaves_no_order_of_an_owner_behind() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the owners of busy")] // Open bug 1705.
 fn one_owners_orders_do_not_hold_up_the_signing() {
     let site = &Site::new();
     let _old = start_network(site, "--validators 4", &[]);
@@ -54,5 +53,5 @@ fn one_owners_orders_do_not_hold_up_the_signing() {
         (0..).take_while(|_| !sign.is_finished()).for_each(order);
         sign.join().unwrap()
     });
-    signed.unwrap();
+    assert!(signed.unwrap().contains("the owners of busy"));
 }
