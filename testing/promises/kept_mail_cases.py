@@ -5,7 +5,7 @@ import json
 import os
 import shutil
 import subprocess
-from time import sleep
+from time import sleep, time
 from typing import Any
 
 import changes
@@ -287,7 +287,26 @@ def slips(net: Net) -> bool:
     return bool(net.ask(net.v[0], "/v1/chains/plain")["got"]["included"]["number"] == 2)
 
 
+def change_after_a_lead(net: Net) -> bool:
+    """Clocks were once ahead, and relay time still is. A chain with messages goes on after a change (P64; bug 1800)."""
+    begin(net, 86400)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    for v in net.v:
+        v.kill()
+    for v in net.v:
+        v.clock(7200, False)
+        v.start()
+    for v in net.v:
+        v.whole()
+    ahead_ms = bank.make(sending([("shop", b"one")]))["header"]["mail"]["time_ms"]
+    assert ahead_ms > 1000 * (time() + 7000)
+    for v in net.v:
+        v.clock(0)
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    return bool(bank.make(b"after the change")["header"]["mail"]["time_ms"] > ahead_ms)
+
+
 CASES = (
     *(queued_mail, foreign_mail, imported_proof, wrong_payee, unread_mail, backlog),
-    *(idle_mailbox, inherited_mailbox, crossing_mail, slips),
+    *(idle_mailbox, inherited_mailbox, crossing_mail, slips, change_after_a_lead),
 )

@@ -222,6 +222,12 @@ impl Draft<'_> {
         let chains = chains.ok_or(Rejection::OutOfRange("an arriving chain's record"))?;
 
         self.arrivals += 1;
+        // The predecessor's time may be ahead of the clocks, and no mailbox's may fall.
+        if let Some(sealed) =
+            arrival.seal.headers.first().filter(|_| self.validator_set.has_version(3))
+        {
+            state.time_ms = state.time_ms.max(sealed.time_ms);
+        }
         let progress = progress.edit();
         progress.closing.get_or_insert_with(|| arrival.closing());
         for mut chain in chains {

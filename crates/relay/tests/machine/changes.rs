@@ -541,3 +541,16 @@ fn only_a_validators_own_newer_and_plain_place_counts_also_in_a_closed_epoch() {
     survives_a_snapshot(&mut net);
     assert_eq!(Vec::from_iter(net.state.locations().values().map(|it| &it.body)), [&second]);
 }
+
+/// Bug 1800.
+#[test]
+fn no_chain_arrives_in_an_earlier_time_and_its_last_epochs_letters_end_when_they_would_have() {
+    let mut old = network(4, 1);
+    let retention_ms = old.validator_set.params().retention_ms;
+    old.idle(3 * retention_ms);
+    let mut new = old.hand_over(&plus(&old, 1));
+    assert_eq!(new.state.time_ms(), old.state.time_ms());
+    assert_eq!(new.validator_set.letter_epochs(new.state.time_ms()).count(), 2);
+    new.idle(retention_ms);
+    assert_eq!(new.validator_set.letter_epochs(new.state.time_ms()).count(), 1);
+}
