@@ -48,6 +48,7 @@ mod reservation;
 mod run_time;
 mod saved;
 mod signed;
+mod spelling;
 mod statements;
 mod thresholds;
 mod ticket;
@@ -93,6 +94,7 @@ pub use reservation::{MAX_CPU_MS, Machines, Reservation};
 pub use run_time::RunTime;
 pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
+pub use spelling::parse_exactly;
 pub use statements::{Backing, Late, MAX_LATE, MAX_VOTES, Nonce, Verdict, Votes};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{

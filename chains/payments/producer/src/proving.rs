@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use lattice_payments::rules::{Address, Transfer};
 use lattice_payments::{Payment, Receipt};
-use lattice_protocol::{BlockId, ChainName, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, ValidatorSet, parse_exactly};
 use serde_json::json;
 
 use crate::{Connection, Report, account, write};
@@ -63,8 +63,8 @@ impl Verify {
         let network = ValidatorSet::from_json(read(&self.genesis)?.as_bytes())?;
         network.genesis().check_possession()?;
         // The parser quotes the file, whose maker must not steer the terminal.
-        let receipt: Receipt = serde_json::from_str(&read(&self.receipt)?)
-            .map_err(|why| anyhow!("this is not a receipt: {}", why.to_string().escape_debug()))?;
+        let receipt: Receipt = parse_exactly(read(&self.receipt)?.as_bytes())
+            .map_err(|why| anyhow!("this is not a receipt: {}", why.escape_debug()))?;
         let payment = receipt.verify(&network, &self.chain)?;
         let (Transfer { from, to, amount, .. }, report) =
             (&payment.transfer, report(&receipt, &payment));

@@ -209,6 +209,14 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
     let verify = "verify receipt --genesis genesis.json --amount 10 --to";
     assert!(team.payments(&format!("{verify} bob")).unwrap().contains("in block 1 of"));
     assert!(team.payments(&format!("{verify} alice")).unwrap_err().contains("another payment"));
+    // Bug 1826.
+    let receipt = std::fs::read_to_string(team.path("receipt")).unwrap();
+    std::fs::write(
+        team.path("receipt"),
+        receipt.replace(r#""header":{"#, r#""header":{"amount":1000,"#),
+    )
+    .unwrap();
+    assert!(team.payments(&format!("{verify} bob")).unwrap_err().contains("does not belong"));
 
     assert!(team.follow(holed).unwrap_err().contains("410"));
     assert_eq!(team.history(holed, 0, ""), (ids[..1].to_vec(), 410));
