@@ -1,10 +1,13 @@
-# Bug 1629: A chain's trial waits for another chain's
+# Bug 1629: A chain's trial waited for another chain's
 
-**Open.** A review of the promises found it by reading. No fix has been tried.
+**Fixed.** A review of the promises found it by reading.
 
-**The cause.** A validator begins one trial at a time, which bounds their memory (`full_lanes` in `validator/src/approval/checking.rs`). Chains take turns block by block, but one run can take a quarter of an hour.
-So a chain whose block has lapsed stands still for that long for each other chain on trial, however short its own run is. Chains without a lapsed block do not wait.
+**The cause.** A validator began one trial at a time, which bounds their memory. Chains took turns block by block, but one run can take a quarter of an hour.
+So a chain whose block had lapsed stood still for that long for each other chain on trial, however short its own run was.
 
-**The likely fix** is to begin one trial for each chain, as far as memory allows. The scheduler already gave a short run its time beside an endless one when we queued both.
+**The fix.** A trial that has run for 20 s is long, and makes way for the next. One long trial runs beside one that may be short. A second long one is stopped, and begins again in its turn.
+To begin one for each chain, as far as memory allows, would have let three hostile chains fill that memory.
 
-**The test** `a_trial_does_not_wait_for_another_chains` is expected to fail.
+**The cost.** A stopped trial loses 20 s of work. Long trials still wait for each other, and a second run waits if the first has a largest block in many parts, which takes the lane's memory.
+
+**The test** is `a_trial_does_not_wait_for_other_chains_long_ones`.

@@ -148,3 +148,39 @@ impl Plan {
         NonZeroU32::new(self.keys.len() as u32).expect("a plan has founders")
     }
 }
+
+#[cfg(test)]
+#[test]
+fn golden_plans_are_as_pinned() {
+    let net = lattice_relay::testing::Net::of_version(2, 4, 0);
+    let place = |port: u16| (format!("host:{port}"), format!("http://host:1{port}"));
+    let cards = (1..).map(place).zip(net.keys.iter());
+    let cards =
+        Vec::from_iter(cards.map(|((address, api), keys)| Card::new(&keys.seed, address, api)));
+    let next = Following {
+        epoch: 1,
+        predecessor: net.validator_set.hash(),
+        predecessor_apis: cards.iter().map(|card| card.api.clone()).collect(),
+        seats: lattice_protocol::Succession::after(
+            &net.validator_set,
+            vec![Some(0), Some(1), None, Some(3)],
+        )
+        .seats
+        .unwrap(),
+        places: (101..105).map(place).collect(),
+    };
+    let mut golden = lattice_relay::golden::Golden::default();
+    for (name, follows) in [("first plan", None), ("next plan", Some(next))] {
+        for version in [2, 3] {
+            let (params, registrar) = (net.validator_set.params().clone(), net.registrar.public());
+            let (cards, follows) = (cards.clone(), follows.clone());
+            let terms = Terms { version, nonce: Digest::ZERO, params, registrar, cards, follows };
+            golden.text(&format!("{name} {version}: JSON"), serde_json::to_string(&terms).unwrap());
+            golden.text(
+                &format!("{name} {version}: fingerprint"),
+                Plan::checked(terms).unwrap().fingerprint,
+            );
+        }
+    }
+    golden.check("plans.txt");
+}

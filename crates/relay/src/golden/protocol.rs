@@ -6,8 +6,8 @@ use crate::{
     testing::{Net, chain, rules},
 };
 use lattice_protocol::{
-    Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, Registration, RelayBlock,
-    ValidatorIndex, Verdict,
+    Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, FROM_NEXT, Header,
+    Registration, RelayBlock, Rules, ValidatorIndex, Verdict,
 };
 
 /// Enough validators for the draw to matter, and a multiple of three.
@@ -93,19 +93,82 @@ fn ticks(golden: &mut Golden, net: &mut Net) {
     golden.value("page of records", &**net.state.records());
 }
 
+/// What version 3 decides otherwise than version 2.
+fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
+    let (owner, registrar) = (net.producer.clone(), net.registrar.clone());
+    let registration = Registration::new(chain(2), owner.public(), rules(0));
+    let mut allowance = registration.allowance();
+    allowance.limits.bundle_bytes = 1000;
+    let (rules, from_number) = (Rules { limits: allowance.limits, ..rules(2) }, FROM_NEXT);
+    let mut order = |net: &mut Net, name, key, order| {
+        let entry = net.chain_update(key, order);
+        step(golden, net, name, &[entry]);
+    };
+    order(
+        net,
+        "register until",
+        &registrar,
+        ChainUpdate::RegisterUntil { registration, last_height: 99 },
+    );
+    let cut =
+        ChainUpdate::SetAllowance { chain: chain(2), sequence: 0, allowance, from_number: None };
+    order(net, "cut", &registrar, cut);
+    let spared = net.candidate(Header { bundle_bytes: 4_000_000, ..net.header(&chain(2), 0) });
+    net.step(&[Entry::Candidate(Box::new(spared))]);
+    order(
+        net,
+        "upgrade",
+        &owner,
+        ChainUpdate::Upgrade { chain: chain(2), sequence: 0, rules, from_number },
+    );
+    let serial = net.state.next_serial() - 1;
+    net.lapse(serial);
+    golden.text("lapse: state root", net.state.root());
+    let votes =
+        Vec::from_iter(net.everyone().map(|one| net.votes(one, &[(serial, Verdict::Valid)])));
+    step(golden, net, "trial", &votes);
+    change(golden, net, "change");
+}
+
+fn change(golden: &mut Golden, net: &mut Net, name: &str) {
+    let mut charter = net.charter(net.everyone(), &[None], net.validator_set.params().clone());
+    charter.0.version = 3;
+    let new = net.hand_over(&charter);
+    golden.text(&format!("{name}: closed state root"), net.state.root());
+    golden.text(&format!("{name}: genesis hash"), new.validator_set.hash());
+    golden.text(&format!("{name}: state root"), new.state.root());
+}
+
 #[test]
 fn ids_statements_roots_and_proofs_are_as_pinned() {
+    play(2).0.check("protocol.txt");
+}
+
+#[test]
+fn version_3_and_the_change_to_it_are_as_pinned() {
+    let (mut golden, mut net) = play(3);
+    orders_and_a_change(&mut golden, &mut net);
+    change(&mut golden, &mut play(2).1, "change from version 2");
+    golden.check("protocol-3.txt");
+}
+
+fn play(version: u8) -> (Golden, Net) {
     let mut golden = Golden::default();
-    let mut net = Net::at_genesis(VALIDATORS, 1, Default::default()).refounded(|it| it.version = 2);
+    let mut net =
+        Net::at_genesis(VALIDATORS, 1, Default::default()).refounded(|it| it.version = version);
     golden.text("genesis hash", net.validator_set.hash());
     golden.bytes("genesis JSON", net.validator_set.genesis().to_json().as_bytes());
     golden.value("member", &net.validator_set.genesis().validators[0]);
     golden.text("genesis state root", net.state.root());
     let commitments = net.commitments_due();
     step(&mut golden, &mut net, "commitments", &commitments);
+    if version >= 3 {
+        let first = Entry::Beacon(net.beacon(0));
+        step(&mut golden, &mut net, "first beacon", &[first]);
+    }
     chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
     dispute(&mut golden, &mut net);
     ticks(&mut golden, &mut net);
-    golden.check("protocol.txt");
+    (golden, net)
 }

@@ -89,20 +89,39 @@ fn a_lapsed_block_that_was_valid_can_still_become_final() {
     assert!(net.try_step(&[entry(net.candidate(header))]).is_ok(), "it has lost its place");
 }
 
-#[test]
-fn a_liar_that_pads_its_votes_is_punished_for_a_false_one() {
-    let mut net = Net::new(4, 1);
+/// Validator 3 has used up the room for its votes, and has yet to vote in the first two trials.
+fn padded(version: u8) -> (Net, [Serial; 10]) {
+    let mut net = Net::of_version(version, 4, 1);
     let slow = [0; 10].map(|_| net.include(&chain(0)));
     net.lapse(slow[0]);
     for &serial in &slow[2..] {
         net.step(&[net.votes(3, &[(serial, Valid); MAX_VOTES])]);
     }
-    // Nothing may make its further ballots large, or keep them for longer.
+    (net, slow)
+}
+
+#[test]
+fn beyond_the_limit_nothing_may_make_a_ballot_large_or_keep_it_for_longer() {
+    let (net, slow) = padded(3);
     for padding in [slow[0], slow[1], slow[2], Serial::MAX] {
         let padded = net.votes(3, &[(slow[0], Invalid), (padding, Invalid)]);
         assert!(matches!(rejection(&net, padded), Rejection::OutOfRange(_)));
     }
+}
+
+fn a_false_vote_is_punished((mut net, slow): (Net, [Serial; 10])) {
     net.step(&votes(&net, [3], slow[0], Invalid));
     net.step(&votes(&net, 0..3, slow[0], Valid));
     assert!(net.state.is_disabled(3), "it goes unpunished");
+}
+
+#[test]
+fn a_liar_that_pads_its_votes_is_punished_for_a_false_one() {
+    a_false_vote_is_punished(padded(3));
+}
+
+#[test]
+#[should_panic(expected = "it goes unpunished")] // Open bug 1602.
+fn a_liar_that_pads_its_votes_is_punished_under_version_2() {
+    a_false_vote_is_punished(padded(2));
 }

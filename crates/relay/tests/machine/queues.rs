@@ -74,28 +74,32 @@ fn a_lower_quota_spares_a_queued_blocks_module_whose_room_nobody_else_gets() {
     net.step(&[rest]);
 }
 
+/// For how long a block of 4 MB stops its chain after this cut.
+fn price_ms(version: u8, from_number: Option<u64>) -> u64 {
+    let mut net = Net::of_version(version, 4, 1);
+    let large = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
+    let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
+    (allowance.limits.bundle_bytes, allowance.reservation.mean_bundle_bytes) = (1000, None);
+    allowance.burst = 1;
+    let cut = ChainUpdate::LowerAllowance { chain: chain(0), sequence: 0, allowance, from_number };
+    net.step(&[net.chain_update(&net.producer, cut)]);
+    net.step(&[crate::entry(net.candidate(large))]);
+    let next = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
+    assert!(matches!(net.state.admit(&net.sign(next)), Err(lattice_relay::Refusal::Credit { .. })));
+    net.state.chain(&chain(0)).unwrap().next_token_ms() - net.state.time_ms()
+}
+
 /// Bug 1630. A cut that begins far ahead must not buy large blocks at the price of small ones.
 #[test]
 fn only_the_queue_that_a_cut_of_bundles_spares_pays_as_if_it_kept_to_it() {
-    let price_ms = |version, from_number| {
-        let mut net = Net::of_version(version, 4, 1);
-        let large = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
-        let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
-        (allowance.limits.bundle_bytes, allowance.reservation.mean_bundle_bytes) = (1000, None);
-        allowance.burst = 1;
-        let cut =
-            ChainUpdate::LowerAllowance { chain: chain(0), sequence: 0, allowance, from_number };
-        net.step(&[net.chain_update(&net.producer, cut)]);
-        net.step(&[crate::entry(net.candidate(large))]);
-        let next = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
-        assert!(matches!(
-            net.state.admit(&net.sign(next)),
-            Err(lattice_relay::Refusal::Credit { .. })
-        ));
-        net.state.chain(&chain(0)).unwrap().next_token_ms() - net.state.time_ms()
-    };
     assert_eq!(price_ms(3, None), 3000);
-    assert!(price_ms(3, Some(1000)) > 150_000 && price_ms(2, None) > 150_000);
+    assert!(price_ms(3, Some(1000)) > 150_000);
+}
+
+#[test]
+#[should_panic(expected = "the next waits for minutes")] // Open bug 1630.
+fn a_spared_block_keeps_its_rate_under_version_2() {
+    assert_eq!(price_ms(2, None), 3000, "the next waits for minutes");
 }
 
 /// Bugs 1571 and 1572.
@@ -256,4 +260,27 @@ fn a_slowed_chain_leaves_version_2_with_its_window() {
     let net =
         after(2, |old| [250, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms)));
     assert_eq!(net.state.chain(&chain(0)).unwrap().window(), window(250), "its queue is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "it can come back")] // Open bug 1572.
+fn a_block_ends_all_that_an_upgrade_displaced_under_version_2() {
+    let mut net = Net::of_version(2, 4, 1);
+    allow(&mut net, |it| it.limits.fuel += 1);
+    upgrade(&mut net, rules(1), FROM_NEXT);
+    finalize(&mut net, 1);
+    assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
+}
+
+/// So the rest of bug 1573 has no fix that keeps every other chain's bound on its outgoing rules.
+#[test]
+fn version_2_hands_a_slowed_chain_over_like_one_that_never_was_fast() {
+    let [slowed, usual] = [250, 6000].map(|first_ms| {
+        let mut old = Net::of_version(2, 4, 1);
+        [first_ms, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms));
+        let new = old.close(&old.charter(0..4, &[], old.validator_set.params().clone()));
+        let records = new.validator_set.genesis().awaited().unwrap().1.to_vec();
+        (records, old.arrival().leaves[0].record.clone())
+    });
+    assert_eq!(slowed, usual);
 }
