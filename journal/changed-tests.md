@@ -741,3 +741,10 @@ Four promises were reworded.
 |---|---|---|
 | The case `imported_proof` | Since bug 1528's fix the receiver renews this proof by itself, from the mailbox that validators keep. They now lose that first. | Only the import can renew it, as before. No assertion changed. |
 | `a_gateway_builds_on_no_block_that_only_liars_vouch_for` | Its stand-ins ignored the nonce, so the gateway never learned its tip, and the test took over four minutes. They now sign it. | The posts now reach the liars' answers. No assertion changed. |
+
+## For the long tier (780)
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| The judge's `same` and `proofs` | `late_successor` failed when a block was queued as four validators became six. That block gets a new id, as the manual says, which the judge did not know. | It takes a new id only if the answer names the old one in `replaces`, and only the chunks and the parent's id differ. The new id's bundle is now compared with what was sent. `test_restated.py` has the cases. |
+| The case `sluggish` | Since bug 1020's fix each post waits 2 s for a quorum there, so a chain with a block each second fell behind, and waited 157 s. It now posts with `current=false`, as the changelog tells such a team to. | Its pace, faults and limits are the same. A third chain, with a block every 5 s, posts by default. |

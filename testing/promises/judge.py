@@ -93,6 +93,7 @@ class History:
             self.headers.setdefault(e["got"]["ruling"]["block"], e["got"]["header"])
             if e["got"]["ruling"]["kind"] == "final":
                 note(self.final, e["got"]["ruling"]["block"], e["t"])
+        self.find_restated()
         for e in self.infos:
             if e["got"]["final"]["id"] in self.headers:
                 note(self.final, e["got"]["final"]["id"], e["t"])
@@ -108,6 +109,19 @@ class History:
         self.by_number = {(self.headers[block]["chain"], self.headers[block]["number"]): block for block in self.final}
         for e in self.reads:
             e["block"] = e["block"] or self.by_number.get((e["of"], e["number"]))
+
+    def find_restated(self):
+        """Another number of validators gives a queued block a new id. Only its chunks and its parent's id may differ."""
+        self.restated = {}
+        essence = lambda header: {**header, "chunk_root": None, "parent": self.newest(header["parent"])}
+        for _, status in sorted(self.statuses, key=lambda it: it[1]["header"]["number"]):
+            if (old := status.get("replaces")) in self.recipes and essence(self.headers[old]) == essence(status["header"]):
+                self.restated[old] = status["id"]
+                self.recipes.setdefault(status["id"], self.recipes[old])
+                self.sent.setdefault(status["id"], self.sent[old])
+
+    def newest(self, block):
+        return self.restated.get(block, block)
 
     def troubled(self, at, start, stop, *whys):
         return any(a <= stop and start <= b and (not whys or why in whys) for a, b, why in self.troubles[at])
@@ -207,7 +221,7 @@ def proofs(h):
         at_once(verify, {json.dumps(e["got"]) for e in finals} - VERIFIED.keys(), 4)
     for e in finals:
         header, block = e["got"]["header"], e["got"]["ruling"]["block"]
-        asked_for = (e["of"], e["number"]) == (header["chain"], header["number"]) if e["number"] else e["block"] == block
+        asked_for = (e["of"], e["number"]) == (header["chain"], header["number"]) if e["number"] else block in (e["block"], h.newest(e["block"]))
         if block not in VERIFIED[json.dumps(e["got"])] or not asked_for:
             yield f"{show(e)} does not verify, or is another block's"
 
@@ -398,15 +412,16 @@ def untaken(h):
 @rule
 def same(h):
     ids, child = {}, {}
-    yield from (f"{show(e)} is another block than before" for e in h.posts if e["status"] in (200, 202) and e.get("repeats", e["got"]["id"]) != e["got"]["id"])
+    yield from (f"{show(e)} is another block than before" for e in h.posts if e["status"] in (200, 202) and h.newest(e.get("repeats", e["got"]["id"])) != h.newest(e["got"]["id"]))
     for e in taken_blocks(h):
         status = e["got"]
-        if ids.setdefault((e["parent"], tuple(e["recipe"]), status["header"]["rules"]), status["id"]) != status["id"] or status["parent"] != e["parent"]:
+        block, parent = h.newest(status["id"]), h.newest(e["parent"])
+        if ids.setdefault((parent, tuple(e["recipe"]), status["header"]["rules"]), block) != block or h.newest(status["parent"]) != parent:
             yield f"{show(e)} is another block than before"
-        before = child.get((e["at"], e["parent"]))
-        child[e["at"], e["parent"]] = e
+        before = child.get((e["at"], parent))
+        child[e["at"], parent] = e
         updated = any(u.get("update") and u["chain"] == e["chain"] and u["t0"] < e["t"] for u in h.of["cli"])
-        if before and before["got"]["id"] != status["id"] and not updated and not h.troubled(e["at"], before["t0"], e["t"], "lost"):
+        if before and h.newest(before["got"]["id"]) != block and not updated and not h.troubled(e["at"], before["t0"], e["t"], "lost"):
             if not any(s["id"] == before["got"]["id"] and s["stage"] in ("refused", "expired", "orphaned", "dropped") for _, s in h.statuses):
                 yield f"{show(e)} forks from what it took at {before['t']:.1f} s"
 
