@@ -163,7 +163,8 @@ impl Site {
     pub fn post(&self, gateway: &str, query: &str, bundle: &str) -> String {
         let url = format!("{gateway}/v1/chains/busy/blocks?{query}");
         let post = || self.http.post(&url).body(bundle.to_owned()).send().ok();
-        let answer = eventually(&url, || post().filter(|it| it.status() != 503));
+        let answer =
+            eventually(&url, || post().filter(|it| !matches!(it.status().as_u16(), 429 | 503)));
         let (status, body) = (answer.status(), answer.json::<Value>().unwrap());
         assert!(status.is_success(), "{body}");
         body["id"].as_str().unwrap().into()
