@@ -746,6 +746,6 @@ Four promises were reworded.
 
 | test | what changed | why it is as strict |
 |---|---|---|
-| The judge's `same` and `proofs` | `late_successor` failed when a block was queued as four validators became six. That block gets a new id, as the manual says, which the judge did not know. | It takes a new id only if the answer names the old one in `replaces`, and only the chunks and the parent's id differ. The new id's bundle is now compared with what was sent. `test_restated.py` has the cases. |
-| The case `sluggish` | Since bug 1020's fix each post waits 2 s for a quorum there, so a chain with a block each second fell behind, and waited 157 s. It now posts with `current=false`, as the changelog tells such a team to. | Its pace, faults and limits are the same. A third chain, with a block every 5 s, posts by default. |
+| The judge's `same` and `proofs` | `late_successor` failed when a block was queued as four validators became six. That block gets a new id, as the manual says, which the judge did not know. | After the review, it takes a new id only if a successor has another size, the answer names the old one in `replaces`, and only the chunks and the parent's id differ. The new id's bundle is now compared with what was sent. `test_restated.py` has the cases. |
+| The case `sluggish` | It fails since bug 1020's fix. We first had its quick chain post with `current=false`, which the reviewer called milder. | It is now unchanged, as the expected failure of [bug 1790](bug-1790-posts-behind-a-distant-quorum.md). The other form is a case of its own. |
 | `a_network_of_the_first_release_is_carried_over_whole` | Its post behind a carried queue of over 21 blocks gets 429, since a gateway takes no block that would wait over 30 s. The harness now repeats after 429, as it did after 503. | The manual has always said to repeat after both. Every block must still become final, within the same limits. |

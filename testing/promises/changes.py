@@ -81,6 +81,7 @@ def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int, 
         (net.folder / f"{i}.card").write_text(net.must("keygen", *key, *place))
     shared, genesis = net.folder / "shared", follows or next(iter(old.values())).home / "genesis.json"
     plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *(f"{i}.card" for i in members))
+    net.add("successor", n=len(members))
     join, new = ["change", "join", "--folder", str(shared), "--plan", plan], {}
     for i in {*old, *members}:
         own = ["--config", f"{old[i].home}/config.toml"] if i in old else ["--key", f"{net.folder}/new{i}/seed.key"]

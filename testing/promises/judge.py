@@ -113,6 +113,8 @@ class History:
     def find_restated(self):
         """Another number of validators gives a queued block a new id. Only its chunks and its parent's id may differ."""
         self.restated = {}
+        if all(e["n"] == self.n for e in self.of["successor"]):
+            return
         essence = lambda header: {**header, "chunk_root": None, "parent": self.newest(header["parent"])}
         for _, status in sorted(self.statuses, key=lambda it: it[1]["header"]["number"]):
             if (old := status.get("replaces")) in self.recipes and essence(self.headers[old]) == essence(status["header"]):

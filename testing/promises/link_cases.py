@@ -14,13 +14,11 @@ from postman import until
 from read_cases import flicker
 
 
-def sluggish(net: Net) -> bool:
+def sluggish(net: Net, query: str = "") -> bool:
     """Four backers are 0.3 to 3 s away, one lies, and the two near ones are paused in turn. So queued blocks fall
     overdue, and their extra uploads are broken off halfway (P11, P49; bugs 851 and 852)."""
     net.found({6: ["censor", "slow-chunks"]}, pace_ms=200)
-    # A quorum is 2 s away, so a chain with a block each second must post without a look, as the changelog says.
-    quick = Producer(net, "quick", 1, query="&current=false")
-    producers = [Producer(net, "large", 0, (200_000, 2_000_000)), quick, Producer(net, "current", 5)]
+    producers = [Producer(net, "large", 0, (200_000, 2_000_000)), Producer(net, "quick", 1, query=query)]
     for v, one_way_ms in zip(net.v, (300, 1000, 2000, 3000), strict=False):
         net.run("far.py", net.host, move_api(v), v.port, 1, one_way_ms)
     watch_everything(net)
@@ -33,6 +31,11 @@ def sluggish(net: Net) -> bool:
     for _, _, block in list(net.saved):
         net.ask(net.v[4], f"/v1/blocks/{block}/bundle", audit=0)
     return verdict(history(net))
+
+
+def sluggish_without_looks(net: Net) -> bool:
+    """The same, but the chain with a block each second posts without waiting for a quorum, which is 2 s away (bug 1790)."""
+    return sluggish(net, "&current=false")
 
 
 def slow_readers(net: Net) -> bool:
@@ -73,4 +76,4 @@ def slow_readers(net: Net) -> bool:
     return verdict(history(net)) and len(whole) > 50
 
 
-CASES = sluggish, slow_readers
+CASES = sluggish, sluggish_without_looks, slow_readers
