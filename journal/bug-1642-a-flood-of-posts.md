@@ -16,6 +16,7 @@ Sixteen connections pipelined bad hand-ins at one of four validators for 10 s, o
 
 **Lookups.** One address may read 1,000 times a second, and all clients together may start 500 lookups. So one could deny everybody else every block that the validator had to ask its peers for.
 An address that takes under a sixteenth of the rate now has a reserve of half a second's lookups, and the same for asking everybody. The rate is as before.
+On four real validators, one address asked for unknown blocks 1,300 times a second for 15 s. Another was refused 32 of 113 reads before, and none of 105 afterwards.
 The test is `a_flood_from_one_address_leaves_lookups_for_another`.
 
 **Connections.** Three limits were weighed, and none was built. To refuse them lets a stranger shut out the producers behind its proxy. To delay them brings bug 1591 back.

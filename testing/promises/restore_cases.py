@@ -32,6 +32,17 @@ def spoil_the_end(path: Path) -> None:
     path.write_bytes(path.read_bytes()[:-1] + b",\xff")
 
 
+def other_digits(pattern: str) -> Damage:
+    """Changes the digit after each match, so that the file still parses."""
+
+    def change(path: Path) -> None:
+        text, count = re.subn(rf"({pattern}\D*)(\d)", lambda it: it[1] + str(int(it[2]) ^ 1), path.read_text())
+        assert count
+        path.write_text(text)
+
+    return change
+
+
 def bad_sector(path: Path) -> None:
     """A read of a process's own first page gives EIO."""
     path.unlink()
@@ -83,6 +94,33 @@ def damaged_backup(net: Net) -> bool:
         ("import/final", bad_sector),
     ]
     return restores(net, [*trials, ("import/epoch-2/genesis.json", flip(0))])
+
+
+def changed_digits(net: Net) -> bool:
+    """Files without checksums are mended although they still parse (P89, P283; bug 1847)."""
+    twins, genesis, owner = other_digits('":'), other_digits('"nonce"'), other_digits(" (?=.{64})")
+    trials = [("epoch-2/twins.json", twins), ("epoch-2/genesis.json", genesis), ("epoch-2/owner", owner)]
+    return restores(net, [*trials, *((f"import/{name}", it) for name, it in trials), ("./epoch-2/twins.json", twins)])
+
+
+def inner_archive(net: Net) -> bool:
+    """A backup mends, and restores, an archive that lies in the data directory (P89; bug 1846)."""
+    begin(net, 10)
+    gateway = (bank := Chain(net, "bank", "")).gateway
+    gateway.kill()
+    gateway.command += ["--archive", str(gateway.data / "archive")]
+    bring_back([gateway])
+    outlast(net, block := bank.make(b"first"))
+    gateway.copy_disk()
+    gateway.kill()
+    flip(-1)(max(gateway.data.glob(f"archive/blocks/*/{block['id']}")))
+    for _ in range(2):
+        shutil.copytree(gateway.home / "copy", gateway.data / "import")
+        bring_back([gateway])
+        bank.insist(f"/v1/blocks/{block['id']}/bundle", saying="first")
+        assert (gateway.data / "imported-1").exists()
+        gateway.wipe()
+    return True
 
 
 def later_epochs_mail(net: Net) -> bool:
@@ -202,5 +240,5 @@ def closed_by_readyz(net: Net) -> bool:
 
 CASES = (
     *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
-    *(late_archive, mail_after_a_pause, closed_by_readyz),
+    *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
 )

@@ -7,9 +7,10 @@
 use super::{
     DiskError, Error, Gateway,
     archive::or_network,
-    disk::{at, name_of},
+    disk::name_of,
     founding, leftovers,
     recover::earlier::mark_of,
+    twin_files::{TWINS, twin_files},
 };
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -34,7 +35,6 @@ use std::{
 use tokio::sync::{OwnedMutexGuard, watch};
 
 pub(super) const GENESIS: &str = "genesis.json";
-pub(super) const TWINS: &str = "twins.json";
 
 pub(super) type Twins = BTreeMap<BlockId, BlockId>;
 
@@ -77,11 +77,6 @@ pub(super) fn joined(mut twins: Twins, later: &Twins) -> Twins {
     twins.values_mut().for_each(|id| *id = *later.get(id).unwrap_or(id));
     twins.extend(later);
     twins
-}
-
-pub(super) fn write_twins(path: &Path, twins: &Twins) -> Result<(), DiskError> {
-    let json = serde_json::json!(twins).to_string();
-    lattice_files::replace(path, json.as_bytes(), lattice_files::PRIVATE).map_err(at(path))
 }
 
 /// The folder of the newest epoch that `data` has been used in, and that epoch. It may be before or
@@ -157,13 +152,11 @@ impl Gateway {
         }
         let (epoch, blocks) = (new.epoch(), queue.len());
         let folder = data.join(format!("epoch-{epoch}"));
-        let mut files = vec![
-            (GENESIS.into(), new.genesis().without_records().to_json()),
-            (TWINS.into(), serde_json::json!(self.epoch.twins_after(&crossing.twins)).to_string()),
-        ];
+        let mut files = vec![(GENESIS.into(), new.genesis().without_records().to_json())];
         if self.ledger.borrow().has_recovered() {
             files.push((mark_of(&new), String::new()));
         }
+        files.extend(twin_files(&self.epoch.twins_after(&crossing.twins)));
         // An empty file keeps a lost block's place.
         let empty = |(number, id)| (format!("queue/{}", name_of(number, id)), String::new());
         files.extend(damaged.into_iter().map(empty));

@@ -8,11 +8,7 @@
 //! | `dead/NUMBER-ID` | the status of a block that ended without a finality proof |
 //! | `final` | the newest block that was seen final, and a copy of `owner` |
 
-use crate::{
-    archive::Archive,
-    carry::is_doomed,
-    crossing::{TWINS, Twins, write_twins},
-};
+use crate::{archive::Archive, carry::is_doomed, crossing::Twins, twin_files::write_twins};
 use lattice_client::Draft;
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
@@ -292,7 +288,7 @@ impl Disk {
 
     pub fn record_twins(&self, twins: &Twins) -> Result<(), DiskError> {
         self.is_in_place()?;
-        write_twins(&self.root.join(TWINS), twins)
+        write_twins(&self.root, twins)
     }
 
     /// Removes the record of a death.
@@ -405,7 +401,7 @@ pub fn vet_format(root: &Path) -> Result<(), DiskError> {
 }
 
 /// A line of its own, so that a file of JSON stays text.
-fn checksum(bytes: &[u8]) -> String {
+pub(super) fn checksum(bytes: &[u8]) -> String {
     format!("\n{}\n", blake3::hash(bytes).to_hex())
 }
 

@@ -31,6 +31,7 @@ mod restore;
 mod rounds;
 mod routes;
 mod rules;
+mod twin_files;
 mod twins;
 mod wishes;
 

@@ -6,14 +6,16 @@ mod owners;
 mod tests;
 
 use crate::{
-    crossing::{GENESIS, TWINS, Twins, joined, locate, write_twins},
+    archive::Archive,
+    crossing::{GENESIS, Twins, joined, locate},
     disk::{DiskError, at, is_a_blocks_name, lock, unsealed, vet_format},
     leftovers::entries,
     mail::{OFFERED, is_own_mail, merge_letters},
+    twin_files::{TWINS, TWINS_COPY, read_twins, twin_files, write_twins},
 };
 use lattice_files as files;
 use lattice_protocol::{ChainName, ValidatorSet};
-use owners::{Ours, folders, vet_release};
+use owners::{Ours, folders, is_an_archive, vet_release};
 use std::{
     fs,
     io::ErrorKind::NotFound,
@@ -52,7 +54,7 @@ pub(crate) fn import(
     let mut ours = Ours { known, chain };
     ours.learn(data).and_then(|()| ours.learn(&source))?;
     ours.vet(data)?;
-    let mut import = Import { is_whole: true };
+    let mut import = Import::default();
     if paths == [source.join("mail")] {
         import.mail(&ours, &source.join("mail"), &data.join("mail"))?;
     } else if ours.vet(&source)? {
@@ -60,7 +62,7 @@ pub(crate) fn import(
     } else {
         return Err(DiskError::Nameless(source));
     }
-    if !import.is_whole {
+    if import.has_left_out {
         tracing::warn!(folder = %source.display(), "keep the backup: the next start tries the files that were left out");
         return Ok(());
     }
@@ -97,9 +99,12 @@ fn set_aside(path: &Path) -> Result<(), DiskError> {
     files::make_folder(&folder).and_then(|()| fs::rename(path, aside)).map_err(at(path))
 }
 
+#[derive(Default)]
 struct Import {
-    /// No file has been left out that another try might take.
-    is_whole: bool,
+    /// Another try might take that file.
+    has_left_out: bool,
+    /// Those within the backup, each with its place in the data directory.
+    archives: Vec<(PathBuf, PathBuf)>,
 }
 
 impl Import {
@@ -130,6 +135,15 @@ impl Import {
             ours.mend_owner(folder, &target)?;
             self.merge(entries(folder)?, &target)?;
         }
+        // Only an archive can tell which of its files are sound.
+        let newest = ours.known.iter().max_by_key(|it| it.epoch()).unwrap_or(&ours.known[0]);
+        for (from, to) in std::mem::take(&mut self.archives) {
+            match Archive::open(&to, newest, ours.chain).and_then(|it| it.import(&from, newest)) {
+                Ok(true) => {}
+                Ok(false) => self.leave_out(&from, "no validator has shown its last epoch"),
+                Err(error) => self.leave_out(&from, &error.to_string()),
+            }
+        }
         // No gateway starts in a folder without a genesis, but it takes up any epoch's blocks from its own.
         homeless.extend(theirs.last().into_iter().flat_map(|newest| those(newest, &["dead"])));
         self.merge(homeless, &locate(data, &ours.known[0])?.0)
@@ -155,7 +169,7 @@ impl Import {
 
     fn leave_out(&mut self, path: &Path, why: &str) {
         tracing::error!(path = %path.display(), why, "a file of the backup is left out");
-        self.is_whole = false;
+        self.has_left_out = true;
     }
 
     fn merge(&mut self, paths: Vec<PathBuf>, target: &Path) -> Result<(), DiskError> {
@@ -165,7 +179,13 @@ impl Import {
             if ["owner", GENESIS, ASIDE].iter().any(|name| from.ends_with(name)) {
                 continue;
             }
-            if from.is_dir() { self.merge(entries(&from)?, &to)? } else { self.file(&from, &to)? }
+            if is_an_archive(&from) || is_an_archive(&to) {
+                self.archives.push((from, to));
+            } else if from.is_dir() {
+                self.merge(entries(&from)?, &to)?
+            } else {
+                self.file(&from, &to)?
+            }
         }
         Ok(())
     }
@@ -183,13 +203,13 @@ impl Import {
                 return if_readable(failed).map(|_| self.leave_out(from, "it cannot be read"));
             }
         };
-        let are_twins = from.ends_with(TWINS);
+        let are_twins = from.ends_with(TWINS) || from.ends_with(TWINS_COPY);
         if is_there && own.is_none() && (are_twins || is_sound(&bytes)) {
             set_aside(to)?;
         }
         if are_twins {
-            let own = read_twins(&own.unwrap_or_default());
-            write_twins(to, &joined(read_twins(&bytes), &own))
+            let [theirs, own] = [from, to].map(|path| read_twins(files::folder_of(path)));
+            write_twins(files::folder_of(to), &joined(theirs, &own))
         } else if has_it {
             merge_letters(from, to)
         // Even a damaged file keeps its block's place.
@@ -208,26 +228,21 @@ fn those(folder: &Path, names: &[&str]) -> Vec<PathBuf> {
 /// A backup may bring an earlier epoch's folder, whose ids the gateway in `home` has never known. A damaged
 /// list is mended too. For a pair that is lost, the gateway asks the network, as one on a new disk does.
 pub(crate) fn gather_twins(data: &Path, home: &Path) -> Result<(), DiskError> {
-    let of = |folder: &Path| read_twins(&fs::read(folder.join(TWINS)).unwrap_or_default());
-    let earlier = folders(data)?.iter().fold(Twins::new(), |all, folder| joined(all, &of(folder)));
-    let path = home.join(TWINS);
-    let own = match fs::read(&path) {
-        Err(error) if error.kind() == NotFound => b"{}".into(),
-        json => json.map_err(at(&path))?,
-    };
-    let all = joined(earlier, &read_twins(&own));
-    if serde_json::from_slice(&own).is_ok_and(|own: Twins| own == all) {
+    let earlier = folders(data)?.iter().fold(Twins::new(), |all, it| joined(all, &read_twins(it)));
+    let own = [TWINS, TWINS_COPY].map(|name| match fs::read(home.join(name)) {
+        Err(error) if error.kind() == NotFound => Ok(None),
+        bytes => bytes.map(Some).map_err(at(&home.join(name))),
+    });
+    let ([list, copy], all) = (own, joined(earlier, &read_twins(home)));
+    // An error may pass, so the list is not written over.
+    let own = [list?, if_readable(copy)?.flatten()];
+    let sound = twin_files(&all).map(|it| Some(it.1.into_bytes()));
+    if own == sound || all.is_empty() && own == [None, None] {
         return Ok(());
     }
     let _locks = vet_format(home).and_then(|()| lock_all(data))?;
-    write_twins(&path, &all)
-}
-
-/// Each pair by itself, so that damage costs only those that it has struck.
-fn read_twins(json: &[u8]) -> Twins {
-    let pairs = json.split(|byte| b"{,}".contains(byte));
-    let parse = |pair: &[u8]| serde_json::from_slice::<Twins>(&[b"{", pair, b"}"].concat());
-    pairs.flat_map(parse).flatten().collect()
+    // A full disk must not stop the start for the sake of the copy.
+    write_twins(home, &all).or_else(|error| if own[0] == sound[0] { Ok(()) } else { Err(error) })
 }
 
 /// A gateway that runs has locked the folder of its epoch.
@@ -249,6 +264,6 @@ pub(crate) fn gather_deaths(
     vet_format(data).and_then(|()| vet_format(home))?;
     let (_locks, records) = (lock_all(data)?, entries(&data.join("dead"))?);
     let records = Vec::from_iter(records.into_iter().filter(|path| is_a_blocks_name(path)));
-    Import { is_whole: true }.merge(records.clone(), &home.join("dead"))?;
+    Import::default().merge(records.clone(), &home.join("dead"))?;
     records.iter().try_for_each(|path| fs::remove_file(path).map_err(at(path)))
 }

@@ -42,7 +42,11 @@ impl Gateway {
 
     async fn import_archive(&self) {
         let mut pause = RETRY;
-        while self.in_archive(|it, network| it.import(network).map(Some)).await.is_err() {
+        while self
+            .in_archive(|it, network| it.import(&it.root.join("import"), network).map(Some))
+            .await
+            .is_err()
+        {
             sleep(pause).await;
             pause = HOUR.min(2 * pause);
         }
@@ -103,11 +107,12 @@ impl Unread {
 }
 
 impl Archive {
-    /// Takes from the folder `import` only what verifies, so no damage there can spread.
-    fn import(&self, network: &ValidatorSet) -> Result<(), DiskError> {
-        let root = self.root.join("import");
+    /// Takes from the archive at `root` only what verifies, so no damage there can spread. Returns whether
+    /// all of it was of this epoch or an earlier one.
+    pub fn import(&self, root: &Path, network: &ValidatorSet) -> Result<bool, DiskError> {
+        let root = root.to_owned();
         if root.symlink_metadata().is_err() {
-            return Ok(());
+            return Ok(true);
         }
         // A link may lead nowhere, or to something else.
         root.join("blocks")
@@ -150,6 +155,6 @@ impl Archive {
         } else {
             tracing::info!(folder = %source.root.display(), "the archive has imported all that verifies");
         }
-        Ok(())
+        Ok(epoch <= network.epoch())
     }
 }

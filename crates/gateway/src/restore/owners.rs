@@ -45,10 +45,14 @@ pub(super) fn folders(root: &Path) -> Result<Vec<PathBuf>, DiskError> {
     Ok([root.into()].into_iter().chain(later.into_iter().map(|it| it.1)).collect())
 }
 
+pub(super) fn is_an_archive(folder: &Path) -> bool {
+    owner(folder).starts_with("archive-")
+}
+
 /// As [`vet_format`], but a version that is no number is damage.
 pub(super) fn vet_release(folder: &Path) -> Result<(), DiskError> {
     match owner(folder).split(' ').next().unwrap_or_default() {
-        word if word.starts_with("archive-") => Err(DiskError::Foreign(folder.into())),
+        _ if is_an_archive(folder) => Err(DiskError::Foreign(folder.into())),
         word if word.parse::<u64>().is_ok() => vet_format(folder),
         _ => Ok(()),
     }
@@ -94,20 +98,25 @@ impl Ours<'_> {
         if folders.iter().any(|it| self.claim(it).is_some()) {
             return Ok(true);
         }
-        if folders.iter().any(|it| !claims(it).is_empty()) {
-            return Err(DiskError::Foreign(root.into()));
-        }
         let queued = folders.iter().flat_map(|it| entries(&it.join("queue"))).flatten();
-        Ok(queued.flat_map(|path| read_queued(&path)).any(|block| {
+        let has_our_block = queued.flat_map(|path| read_queued(&path)).any(|block| {
             block.header.body.chain == *self.chain
                 && self.epochs().any(|it| block.header.check(it).is_ok())
-        }))
+        });
+        // A signature outweighs an owner, but not a sealed one.
+        let is_anothers =
+            |it: &PathBuf| sealed_owner(it).is_some() || !has_our_block && !claims(it).is_empty();
+        if folders.iter().any(is_anothers) {
+            return Err(DiskError::Foreign(root.into()));
+        }
+        Ok(has_our_block)
     }
 
     /// Gives `target` the owner of `source`, unless its own is sound. A start makes one that is lacking.
     pub fn mend_owner(&self, source: &Path, target: &Path) -> Result<(), DiskError> {
         let (path, own) = (target.join("owner"), owner(target));
-        let sound = self.claim(target).or_else(|| claims(target).into_iter().next());
+        let sound =
+            self.claim(target).or_else(|| self.claim(source)).or_else(|| claims(target).pop());
         if sound.as_ref().is_some_and(|it| it.text == own) {
             return Ok(());
         }
@@ -115,7 +124,7 @@ impl Ours<'_> {
             if_readable(fs::read(&path).map_err(at(&path)))?;
             set_aside(&path)?;
         }
-        let Some(claim) = sound.or_else(|| self.claim(source)) else { return Ok(()) };
+        let Some(claim) = sound else { return Ok(()) };
         files::replace(&path, claim.text.as_bytes(), files::PRIVATE).map_err(at(&path))
     }
 }
