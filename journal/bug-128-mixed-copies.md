@@ -24,5 +24,4 @@ Checking the archive when the validator is fenced would miss every mix that leav
 **The cost.** No byte and no write. An opening computes two more checksums for each record, and reads one header of each indexed segment.
 Segments from before this change have an empty link, which fits anything. The earlier software would take a link for damage.
 
-**What is left.** Take a segment and an index file from copies that went different ways. If they give the same length but their last records begin at different places,
-the opening believes the index file. The first read of such a record finds the damage, as with any rot in an indexed segment.
+An index file whose last record begins elsewhere was still believed, until [the last fix of bug 130](bug-130-failed-reads.md#several-faults-at-once).

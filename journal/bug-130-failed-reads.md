@@ -1,6 +1,6 @@
 # Bug 130: a few seconds of failed reads made validators delete intact chunks
 
-**Fixed in part.** The last section has what is left.
+**Fixed,** in four steps.
 
 **How it showed.** A tester made all reads fail for three seconds at three of four validators, while a client asked for five bundles. No byte on any disk was harmed.
 The five bundles were never served again, also after a restart.
@@ -25,7 +25,7 @@ Meanwhile pruning keeps that segment, and so the later ones. The hold ends when 
 **The cost.** A bad record that repair cannot restore may double the disk in use, for a retention time at most. So may a bad header in a segment without an index file.
 If records come back that an opening could not read, they and the older ones may stay for one more life. A validator reads up to 16 bad records a minute.
 
-**What is left.** An outage that outlasts the hold loses the records, as a dead disk would. Both counts begin anew at a start, so a validator that never
+**Its limit.** Both counts begin anew at a start, so a validator that never
 runs for three prunings (90 minutes) keeps a segment whose first header is unreadable, and the later ones.
 
 ## The hold was too short
@@ -44,4 +44,16 @@ While an opening's unread stretch held a key's newer value, pruning or a rescue 
 Pruning now copies nothing from before such a stretch while that is held. A rescue still does, since waiting would risk the only copy. The index remembers where each such copy came from, and a newer value that comes back replaces it and is copied forward itself.
 `pruning_copies_no_older_value_past_an_unread_newer_one` and `a_rescue_copies_no_older_value_past_an_unread_newer_one` failed before. The cost is that earlier segments' waste is held too, within the same bounds.
 
-**What is left** takes an unread stretch, damage to an earlier segment, and a restart before the stretch is read. A copy on disk does not name its origin, so curing that needs a new format of the segments. Its test is expected to fail.
+## Several faults at once
+
+Three cases were left, all known from reading.
+
+| case | the fix | the test |
+|---|---|---|
+| A restart forgot where a copy came from, so the older value won. | The record before such a copy names its origin, and an opening ranks it by that. That record is a doubt about a key that nobody has, so the format is the same, and older programs skip it. | `a_rescued_older_value_gives_way_although…`, `a_copy_of_a_copy_gives_way_to_a_newer_value_too` |
+| An outage of reads outlasted the hold. | Prunings do not count while the disk reads nothing at all. | `an_outage_that_outlasts_the_hold_loses_nothing` |
+| An index file of another copy was believed, if its last record began elsewhere (bug 128). | If that header is not in the segment, the opening checks every header, and loses by name the records that are not there. | `an_index_file_of_another_copy_is_not_believed_wherever_its_records_begin` |
+
+**The cost.** Such a copy takes 57 bytes more. A disk that writes but reads nothing can fill up.
+
+Damage to both a header and its index file still costs one disk the rest of that segment. The opening counts that, the store is not whole, and repair restores it.

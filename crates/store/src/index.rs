@@ -1,10 +1,12 @@
 //! What a segment store holds and where: its entries in log order, and tables that point at them.
 
 mod entries;
+mod origins;
 mod segments;
 mod table;
 mod unread;
 
+pub use origins::Origins;
 pub use segments::{ENTRY_BITS, Found};
 pub use table::{Half, Keys, pair};
 pub use unread::UnreadTail;
@@ -13,7 +15,7 @@ use crate::{
     Cursor, Key,
     extensions::Extensions,
     files::Source,
-    record::{FIRST_OFFSET, Header},
+    record::{FIRST_OFFSET, Header, Position},
     writer::Outage,
 };
 use segments::{Segments, Slot};
@@ -54,8 +56,10 @@ pub struct Index {
     forgotten: BTreeMap<Key, u32>,
     pub unread: BTreeMap<Key, UnreadRecord>,
     pub unread_tails: BTreeMap<u32, UnreadTail>,
-    /// The keys that were copied forward while a tail was unread, with the segment that they came from.
-    copied_from: BTreeMap<Key, u32>,
+    /// The keys that were copied forward while a tail was unread, with their origins.
+    copied_from: BTreeMap<Key, Position>,
+    /// Follows the newest segment.
+    origins: Origins,
     /// The segments of which an opening might not find every live record.
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The segments whose names now lead to other files than the open ones.
@@ -165,6 +169,7 @@ impl Index {
     }
 
     pub fn add_segment(&mut self, number: u32, source: Arc<dyn Source>) {
+        self.origins = Origins::default();
         self.segments.add(number, source, self.keys.bytes());
     }
 
@@ -173,15 +178,20 @@ impl Index {
         self.tables[0].warm(keys);
     }
 
-    /// Takes in the next record of the newest segment. Returns whether its key is present now.
+    /// Takes in the next record of the newest segment. Returns whether its key is present now, and for a
+    /// copy whether that is the key's value.
     pub fn apply(&mut self, offset: u32, header: &Header) -> bool {
-        let rank = self.segments.len() - 1;
+        let (rank, origin) = (self.segments.len() - 1, self.origins.of_next(header));
         self.segments[rank].bytes += u64::from(header.record_bytes());
         // Only an extension has a deadline, so the others change nothing.
         if !header.kind.has_value() {
             return self.extend(&header.key, header.deadline_ms);
         }
-        self.note_origin(header);
+        if origin.is_some_and(|origin| self.has_newer(&header.key, origin)) {
+            self.extend(&header.key, header.deadline_ms);
+            return false;
+        }
+        self.note_origin(header.key, origin);
         let slot = self.segments.push_entry(rank, offset, header);
         self.link(slot);
         true
@@ -266,7 +276,9 @@ impl Index {
             let step = step();
             std::mem::replace(last, step) != step
         });
-        self.prunings += u64::from(is_new_step);
+        // A disk that reads nothing says nothing about any record.
+        let is_out = matches!(self.outage, Outage::Going | Outage::Ending);
+        self.prunings += u64::from(is_new_step && !is_out);
         true
     }
 
@@ -318,7 +330,9 @@ impl Index {
     pub fn remove_oldest(&mut self) -> u64 {
         let Some(oldest) = self.segments.remove_oldest() else { return 0 };
         assert_eq!(oldest.live_bytes, 0, "a retired segment holds nothing alive");
-        self.forgotten.retain(|_, segment| *segment > oldest.number);
+        for (key, _) in self.forgotten.extract_if(.., |_, segment| *segment <= oldest.number) {
+            self.copied_from.remove(&key);
+        }
         self.suspects.remove(&oldest.number);
         oldest.bytes
     }

@@ -18,8 +18,11 @@ pub const FIRST_OFFSET: u32 = 2 * MARK_BYTES as u32;
 /// The CRC-32 of any bytes that are followed by their own.
 const CRC_RESIDUE: u32 = 0x2144_df1c;
 
+/// A doubt about a key that begins so names the origin of the copy that follows it.
+const ORIGIN: &[u8; 24] = b"the next copy comes from";
+
 /// Where a record starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     pub segment: u32,
     pub offset: u32,
@@ -28,6 +31,15 @@ pub struct Position {
 impl Position {
     pub fn pack(self) -> u64 {
         u64::from(self.segment) << 32 | u64::from(self.offset)
+    }
+
+    /// The key that [names](Header::named_origin) this place.
+    pub fn as_origin(self) -> Key {
+        let mut key = Key::default();
+        let mut out = &mut key[..];
+        out.put_slice(ORIGIN);
+        out.put_u64(self.pack());
+        key
     }
 
     pub fn checksum(self, bytes: &[u8]) -> u32 {
@@ -131,6 +143,11 @@ impl Header {
         };
         at.offset.checked_add(header.value_bytes)?.checked_add(HEADER_BYTES as u32)?;
         Some(header)
+    }
+
+    pub fn named_origin(&self) -> Option<Position> {
+        let mut place = (self.kind == Kind::Doubt).then(|| self.key.strip_prefix(ORIGIN))??;
+        Some(Position { segment: place.get_u32(), offset: place.get_u32() })
     }
 
     pub fn record_bytes(&self) -> u32 {

@@ -158,9 +158,9 @@ impl Replay {
                 self.index
                     .expect(contents.records[nth..].iter().take(AHEAD).map(|it| &it.header.key));
             }
-            self.index.apply(*offset, header);
+            let is_outranked = !self.index.apply(*offset, header) && header.kind.has_value();
             self.index.extensions.note(header);
-            if !is_sound {
+            if !is_sound && !is_outranked {
                 self.index.lose(&header.key);
             }
             self.doubted.extend((header.kind == Kind::Doubt).then_some(header.key));
@@ -367,16 +367,27 @@ async fn read_sealed(
     let mut records = read_index(index, segment).await?;
     if let Some(&RecoveredRecord { offset, header, .. }) = records.last()
         && let Ok(bytes) = source.read(offset, HEADER_BYTES as u32).await
-        && Header::decode(&bytes, Position { segment, offset }).is_some_and(|it| it != header)
     {
-        // The two files come from different copies of the store.
-        records.clear();
+        match Header::decode(&bytes, Position { segment, offset }) {
+            Some(found) if found == header => {}
+            // The two files come from different copies of the store.
+            Some(_) => records.clear(),
+            // Or they may, and then no record is where the index file says.
+            None => {
+                for record in records.iter_mut().filter(|it| it.header.value_bytes > 0) {
+                    let at = Position { segment, offset: record.offset };
+                    let bytes = source.read(at.offset, HEADER_BYTES as u32).await;
+                    record.is_sound =
+                        bytes.ok().is_none_or(|it| Header::decode(&it, at) == Some(record.header));
+                }
+            }
+        }
     }
     let Some(end) = records.last().map(RecoveredRecord::end).filter(|end| *end >= len) else {
         return read_segment(source, segment, len, records).await;
     };
     for record in records.iter_mut().filter(|record| record.header.value_bytes > 0) {
-        record.is_sound = record.end() <= len;
+        record.is_sound &= record.end() <= len;
     }
     Ok(Contents { records, end: len, synced: end, has_bad_sector: false, has_unread_tail: false })
 }

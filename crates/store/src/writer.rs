@@ -10,7 +10,7 @@ use crate::{
     Config, Error, Key,
     bounds::{Bounds, BoundsFile},
     files::{File, Files, INDEXED_FROM_BYTES},
-    index::ENTRY_BITS,
+    index::{ENTRY_BITS, Found},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, MARK_BYTES, Position, encode_mark},
     recover::{Contents, SegmentFiles},
     store::Shared,
@@ -339,6 +339,13 @@ impl<E: Storage + Clock> Writer<E> {
             .then(|| QueuedRecord::new(Kind::Extend, header.key, Bytes::new(), header.deadline_ms))
     }
 
+    fn copy(&self, found: &Found, value: Bytes, batch: &mut Batch) {
+        if let Some(origin) = self.shared.index.lock().origin_to_name(&found.key) {
+            batch.push(QueuedRecord::new(Kind::Doubt, origin.as_origin(), Bytes::new(), 0));
+        }
+        batch.push(QueuedRecord::new(Kind::Copy, found.key, value, found.deadline_ms));
+    }
+
     /// Runs `change` unless one has failed before. A failed sync may have lost pages that a second
     /// sync would then report as written, so there is no retry.
     async fn attempt<T>(
@@ -457,7 +464,7 @@ impl<E: Storage + Clock> Writer<E> {
                 continue;
             };
             moved_bytes += u64::from(found.bytes);
-            batch.push(QueuedRecord::new(Kind::Copy, found.key, value, found.deadline_ms));
+            self.copy(&found, value, &mut batch);
             if batch.is_full(&self.config) {
                 // Synced, or a power cut could put a record back behind a listing's cursor.
                 self.append(&std::mem::take(&mut batch).records, true).await?;

@@ -2,13 +2,14 @@
 //!
 //! A disk that is out for a moment fails just as a bad sector does, and it may be out at many
 //! validators at once. So whatever a failed read has cost is [read again](crate::reread), and its
-//! segment is not retired meanwhile. That holds up the later segments too, so it has limits.
+//! segment is not retired meanwhile. That holds up the later segments too, so it has limits. The time
+//! in which the disk reads nothing at all does not count towards them.
 
 use super::{Found, Index, Slot, Suspicion};
 use crate::{
     Key,
     files::Source,
-    record::{Header, Kind},
+    record::{Header, Position},
 };
 use std::{
     ops::Bound::{self, Unbounded},
@@ -25,7 +26,7 @@ const SPARE_SEGMENTS: u64 = 4;
 
 /// A key's newest record, which failed to read. It stays one if the key is written off.
 pub struct UnreadRecord {
-    slot: Slot,
+    pub(super) slot: Slot,
     bytes: u32,
     pub deadline_ms: u64,
     /// How many prunings there had been.
@@ -46,17 +47,6 @@ impl Index {
         let Some(slot) = self.slot(key) else { return };
         let Found { bytes, deadline_ms, .. } = self.segments.found(slot);
         self.unread.insert(*key, UnreadRecord { slot, bytes, deadline_ms, since: self.prunings });
-    }
-
-    /// Call it before the record is linked. An unread tail may have a newer value than a copy has.
-    pub(super) fn note_origin(&mut self, Header { kind, key, .. }: &Header) {
-        if self.unread_tails.is_empty() {
-            self.copied_from.clear();
-        } else if let Some(slot) = self.slot(key).filter(|_| *kind == Kind::Copy) {
-            self.copied_from.entry(*key).or_insert(self.segments.of(slot).number);
-        } else {
-            self.copied_from.remove(key);
-        }
     }
 
     /// A key that is wanted until `ms` may be in any unread tail.
@@ -132,25 +122,22 @@ impl Index {
     /// Takes in the next record of an unread tail. Its extensions went unheeded at the opening, so
     /// it is kept as long as any lost extension could ask.
     ///
-    /// True if it replaces a later copy of an older value, which an opening would prefer.
+    /// True if it replaces a later copy of an older value, which must not outlive it.
     pub fn revive_from_tail(
         &mut self,
-        number: u32,
-        offset: u32,
+        at: Position,
         header: &Header,
+        named_origin: Option<Position>,
         is_sound: bool,
     ) -> bool {
+        let (Position { segment: number, offset }, origin) = (at, named_origin.unwrap_or(at));
         let (key, rank) = (header.key, self.segments.rank_of_number(number));
         self.segments[rank].bytes += u64::from(header.record_bytes());
-        let newest = self
-            .slot(&key)
-            .map(|slot| self.segments.of(slot).number)
-            .or(self.forgotten.get(&key).copied());
-        let origin = self.copied_from.get(&key).copied();
-        if !header.kind.has_value() || origin.or(newest) > Some(number) {
+        if !header.kind.has_value() || self.has_newer(&key, origin) || self.has_same(&key, origin) {
             return false;
         }
-        self.copied_from.entry(key).and_modify(|origin| *origin = number);
+        let replaces_a_copy = self.copied_from.contains_key(&key);
+        self.note_origin(key, named_origin);
         let promised_ms = self.deadline_ms(&key).or(self.unread_until(&key)).unwrap_or(0);
         let deadline_ms = header.deadline_ms.max(promised_ms).max(self.extensions.lost_until_ms);
         let slot = self.segments.push_entry(rank, offset, &Header { deadline_ms, ..*header });
@@ -159,6 +146,6 @@ impl Index {
         if !is_sound {
             self.lose(&key);
         }
-        origin.is_some()
+        replaces_a_copy
     }
 }

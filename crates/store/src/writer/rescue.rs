@@ -1,10 +1,10 @@
 //! The writer's part in [examining](crate::scrub) a segment: whatever must not race with pruning.
 
-use super::{Batch, QueuedRecord, Writer};
+use super::{Batch, Writer};
 use crate::{
     files::{File, MOST_UNREADABLE, Opened},
-    index::Suspicion,
-    record::{HEADER_BYTES, Kind},
+    index::{Origins, Suspicion},
+    record::{HEADER_BYTES, Position},
     recover::{Contents, RecoveredRecord, SegmentFiles, open_index},
 };
 use bytes::Bytes;
@@ -83,12 +83,12 @@ impl<E: Storage + Clock> Writer<E> {
         };
         // The deadlines that the records come back with must outlast a restart.
         self.settle().await?;
-        let mut outranked = Vec::new();
+        let (mut outranked, mut origins) = (Vec::new(), Origins::default());
         {
             let mut index = self.shared.index.lock();
             for RecoveredRecord { offset, header, is_sound } in contents.records {
-                if offset >= known_end && index.revive_from_tail(number, offset, &header, is_sound)
-                {
+                let (at, origin) = (Position { segment: number, offset }, origins.of_next(&header));
+                if offset >= known_end && index.revive_from_tail(at, &header, origin, is_sound) {
                     outranked.push(offset);
                 }
             }
@@ -151,9 +151,7 @@ impl<E: Storage + Clock> Writer<E> {
                 record.and_then(|record| found.value_in(&record))
             };
             match value {
-                Some(value) => {
-                    batch.push(QueuedRecord::new(Kind::Copy, found.key, value, found.deadline_ms));
-                }
+                Some(value) => self.copy(&found, value, &mut batch),
                 None => self.shared.drop_damaged(&found),
             }
             if unreadable == MOST_UNREADABLE {

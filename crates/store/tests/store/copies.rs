@@ -125,3 +125,24 @@ fn an_old_segment_takes_back_no_extension_even_if_the_bounds_are_old_too() {
         }
     });
 }
+
+/// The first segments are equally long, and their last records begin at different places.
+#[test]
+fn an_index_file_of_another_copy_is_not_believed_wherever_its_records_begin() {
+    simulate(async |context| {
+        let mut copies = Vec::new();
+        for (first, lens) in [(0, [500_000, 300_000]), (10, [300_000, 500_000])] {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1_050_000).await.unwrap();
+            store.mark_whole(true).await.unwrap();
+            for (n, len) in (first..).zip([350_000, lens[0], lens[1], 100]) {
+                store.put(key(n), value(n, len), 10).await.unwrap();
+            }
+            copies.push(copy_of(&disk).await);
+        }
+        let (segment, mut mix) = (("test", vec![0; 5]), copies[0].clone());
+        mix.insert(segment.clone(), copies[1][&segment].clone());
+        let store = open(&context, &disk_with(&mix).await, 1_050_000).await.unwrap();
+        assert_eq!((store.is_whole(), store.lost(9).0), (false, vec![key(0), key(1), key(2)]));
+    });
+}

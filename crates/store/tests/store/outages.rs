@@ -396,7 +396,6 @@ fn a_rescue_copies_no_older_value_past_an_unread_newer_one() {
 }
 
 #[test]
-#[should_panic(expected = "the older value stays")] // Open bug 130.
 fn a_rescued_older_value_gives_way_although_the_newer_is_read_only_after_a_restart() {
     simulate(async |context| {
         let disk = SimDisk::new(0);
@@ -408,6 +407,49 @@ fn a_rescued_older_value_gives_way_although_the_newer_is_read_only_after_a_resta
         let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
         expect_the_newer_value(&context, &disk, store).await;
     });
+}
+
+/// The first copy is rescued in its turn, after a restart at which its source is gone.
+#[test]
+fn a_copy_of_a_copy_gives_way_to_a_newer_value_too() {
+    simulate(async |context| {
+        let disk = SimDisk::new(0);
+        let store = with_an_unread_newer_value(&context, &disk).await;
+        store.note_replaced(0);
+        context.sleep(Duration::from_secs(10)).await;
+        disk.crash();
+        commonware_runtime::Storage::remove(&disk, "test", Some(&[0; 5])).await.unwrap();
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        assert!(store.may_have_more());
+        (3..20).for_each(|segment| store.note_replaced(segment));
+        context.sleep(Duration::from_secs(10)).await;
+        disk.crash();
+        disk.fail_reads(0);
+        let store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+        store.prune(200).await.unwrap();
+        expect_the_newer_value(&context, &disk, store).await;
+    });
+}
+
+#[test]
+fn an_outage_that_outlasts_the_hold_loses_nothing() {
+    for restarts in [false, true] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let mut store = filled(&context, &disk, u64::MAX).await;
+            disk.fail_reads(u64::MAX);
+            if restarts {
+                disk.crash();
+                store = open(&context, &disk, SEGMENT_BYTES).await.unwrap();
+            }
+            for now in 0..100 {
+                context.sleep(Duration::from_secs(10)).await;
+                store.prune(now).await.unwrap();
+            }
+            end_outage(&context, &disk).await;
+            expect_all(&store, 0..8).await;
+        });
+    }
 }
 
 /// Bug 1500.
