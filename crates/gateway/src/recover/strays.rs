@@ -40,6 +40,13 @@ impl Ledger {
     fn is_new(&self, id: BlockId) -> bool {
         !self.knows(id) && !self.flawed.contains(&id)
     }
+
+    /// What the gateway has dropped stays dropped, and what the start has found is taken up there.
+    /// The queue's limit is only for signing, since these may be from before the chain was slowed.
+    fn next_stray(&self, listed: &[SignedHeader]) -> Option<SignedHeader> {
+        self.may_sign().ok()?;
+        self.children_among(listed).into_iter().find(|one| self.is_new(one.body.id()))
+    }
 }
 
 impl Gateway {
@@ -112,7 +119,8 @@ impl Gateway {
             let Ok(terms) = self.ledger.borrow().terms.clone() else { continue };
             let mut listed =
                 timeout(TRY_TIME, self.list_held(&self.client, &terms)).await.unwrap_or_default();
-            while let Some(child) = self.next_stray(&listed) {
+            let next = |listed: &[SignedHeader]| self.ledger.borrow().next_stray(listed);
+            while let Some(child) = next(&listed) {
                 listed.retain(|other| *other != child);
                 self.take_up(&child).await;
             }
@@ -153,21 +161,10 @@ impl Gateway {
         Ok(found.map(|header| self.change(|ledger| ledger.held.push(header))).is_some())
     }
 
-    /// What the gateway has dropped stays dropped, and what the start has found is taken up there.
-    fn next_stray(&self, listed: &[SignedHeader]) -> Option<SignedHeader> {
-        let ledger = self.ledger.borrow();
-        let room = lattice_protocol::queue(ledger.terms.as_ref().ok()?.interval_ms);
-        let may_take = ledger.may_sign().is_ok() && (ledger.alive.len() as u64) < room;
-        ledger
-            .children_among(listed)
-            .into_iter()
-            .find(|one| may_take && ledger.is_new(one.body.id()))
-    }
-
     async fn take_up(self: &Arc<Self>, child: &SignedHeader) {
         let Ok(Ok(Some(draft))) = timeout(TRY_TIME, self.try_rebuild(child)).await else { return };
         let _writing = self.writing.lock().await;
-        if self.next_stray(std::slice::from_ref(child)).is_some() {
+        if self.ledger.borrow().next_stray(std::slice::from_ref(child)).is_some() {
             let (block, number) = (draft.id(), child.body.number);
             tracing::info!(%block, number, "a block that nobody carried was rebuilt");
             self.change(|ledger| ledger.resumed = ledger.resumed.max(number));
@@ -175,4 +172,25 @@ impl Gateway {
             let _ = self.enqueue(draft).await;
         }
     }
+}
+
+/// Bug 1964. They were signed while the chain was faster.
+#[cfg(test)]
+#[test]
+fn more_strays_are_taken_up_than_a_slowed_chain_could_queue() {
+    let (net, name) = (lattice_relay::testing::Net::new(4, 1), lattice_relay::testing::chain(0));
+    let mut terms = crate::ledger::tests::first_terms(&net);
+    terms.info.producers = vec![net.registrar.public()];
+    let (mut tip, mut listed) = (terms.info.included, Vec::new());
+    for _ in 0..100 {
+        let header = net.child(&name, tip, 0);
+        tip = header.tip();
+        listed.push(SignedHeader::new(&net.validator_set, &net.registrar, header));
+    }
+    let mut ledger = Ledger::resume(Default::default(), &Default::default());
+    ledger.hear(terms, std::time::Instant::now());
+    while let Some(child) = ledger.next_stray(&listed) {
+        ledger.add(child.body);
+    }
+    assert_eq!(ledger.alive.len(), 100);
 }
