@@ -28,9 +28,17 @@ load, and is stricter than it was.
 
 **Who found it.** The review of commit 5a09828.
 
-## Under seven validators
+## Where few peers can help
 
-There a chunk is half of its bundle, so no peer helps, and repair had 20 MB/s whatever the link. It now has a third of the link that the genesis states, which the registrar never grants (`a_small_network_repairs_with_a_third_of_its_link`).
-So by calculation it keeps up with ten blocks of 5 MiB a second from 1.3 Gbit/s on. That was not measured.
+Among four or six a chunk is half of its bundle, so no peer helps, and repair had 20 MB/s whatever the link. The first fix gave it a third of the stated link, in the belief that the registrar grants the other two.
 
-The rest has no fix. If the chains use all that may be granted, they take twice what is left for repair, and a day cannot come back within a day. Nothing is lost by that: `chunks_missing` and `/readyz` wait until the rest has expired.
+The next plan was a rule that it grants at most half. Working that out showed that it already does. Its sum has 9% for spare chunks, a queue that is at most 80% busy, and a third for liars, so bundles get 49% of the link.
+No rule was needed. Repair now has half of the link, wherever the honest peers' help comes to less, which also covers five validators, and seven or more on fast links.
+A bundle's price was 10 ms plus its bytes, which allowed 100 a second where 150 may be granted. It is now the higher of the two, and that time follows from the stated blocks a second.
+
+`a_small_network_repairs_as_fast_as_its_registrar_lets_blocks_come` checks those sums, and `with_half_of_the_least_link_repair_keeps_up_with_the_full_load` the pace. Nothing was measured on real links.
+
+**The cost.** With the chains at their limit, a new disk's own link is full.
+
+**What is left.** Repair goes newest first, since that ends soonest. At the pace of the load it meets expiry halfway, after half a day. Oldest first would restore all, each just before it expires, and take twice as long.
+Nothing is lost by that: `chunks_missing` and `/readyz` wait until the rest has expired.

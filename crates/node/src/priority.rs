@@ -5,7 +5,7 @@
 
 use crate::{Config, Parts, config::cores};
 use lattice_net::Threads;
-use lattice_protocol::{Thresholds, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{Machines, Thresholds, ValidatorIndex, ValidatorSet};
 
 /// From this many validators for each core on, the cores are seldom idle when a message comes.
 const CROWD: usize = 1;
@@ -20,33 +20,51 @@ fn is_thronged(validator_set: &ValidatorSet, me: ValidatorIndex) -> bool {
     at_my_host(&addresses(validator_set), me.into()) >= THRONG * cores()
 }
 
-/// Where no peer can help, repair may use the third of the stated link that the registrar never grants.
-fn repair_bytes_per_ms(thresholds: Thresholds, link_mbit: u32) -> usize {
-    let spare = if thresholds.data_chunks() > 2 { 0 } else { link_mbit as usize * 125 / 3 };
-    spare.max(lattice_policy::Config::default().repair_bytes_per_ms)
+/// Where too few peers can help, repair must keep up alone with all that the registrar can grant. In a
+/// small network those bundles take just under half of the stated link.
+fn with_repair(thresholds: Thresholds, machines: Machines) -> lattice_policy::Config {
+    let usual = lattice_policy::Config::default();
+    let (granted, helpers) = (machines.link_mbit as usize * 125 / 2, thresholds.quorum() - 1);
+    if thresholds.data_chunks() > 2 && helpers * usual.help_bytes_per_ms >= granted {
+        return usual;
+    }
+    let block_ms = 1000 / u64::from(machines.blocks_per_s.max(1));
+    lattice_policy::Config {
+        repair_bytes_per_ms: usual.repair_bytes_per_ms.max(granted),
+        repair_block_ms: block_ms.clamp(1, usual.repair_block_ms),
+        ..usual
+    }
 }
 
-/// Bug 9. Ten blocks of 5 MiB a second are 52,429 bytes a millisecond.
+/// Bug 9.
 #[cfg(test)]
 #[test]
-fn a_small_network_repairs_with_a_third_of_its_link() {
-    let rate = |(size, link_mbit)| {
-        repair_bytes_per_ms(
-            lattice_relay::testing::Net::new(size, 0).validator_set.thresholds(),
-            link_mbit,
-        )
-    };
-    assert_eq!(
-        [(4, 20), (4, 1500), (6, 1500), (7, 1500)].map(rate),
-        [20_000, 62_500, 62_500, 20_000]
-    );
+fn a_small_network_repairs_as_fast_as_its_registrar_lets_blocks_come() {
+    for size in 4..=10 {
+        let net = lattice_relay::testing::Net::new(size, 1);
+        let (thresholds, chain) = (net.validator_set.thresholds(), net.state.chains().next());
+        for (chains, bytes) in [(10, 5 << 20), (100, 5 << 20), (150, 1 << 20), (150, 1000)] {
+            let mut allowance = chain.unwrap().allowance();
+            (allowance.interval_ms, allowance.limits.bundle_bytes) = (1000, bytes);
+            allowance.reservation.mean_bundle_bytes = None;
+            let machines = lattice_relay::machines_for(thresholds, vec![allowance; chains]);
+            let policy = with_repair(thresholds, machines);
+            let helped = (thresholds.quorum() - 1) * policy.help_bytes_per_ms * 1000;
+            if thresholds.data_chunks() > 2 && helped >= chains * bytes as usize {
+                continue;
+            }
+            assert!(chains as u64 * policy.repair_ms(bytes.into()) <= 1000, "{machines:?}");
+        }
+    }
+    let rate =
+        |size| with_repair(Thresholds::new(size), Machines::new(8, 1500)).repair_bytes_per_ms;
+    assert_eq!([6, 31].map(rate), [93_750, 20_000]);
+    assert_eq!(with_repair(Thresholds::new(4), Machines::new(8, 20)).repair_bytes_per_ms, 20_000);
 }
 
 pub(crate) fn policy(validator_set: &ValidatorSet, me: ValidatorIndex) -> lattice_policy::Config {
     if !is_thronged(validator_set, me) {
-        let link_mbit = validator_set.params().machines.link_mbit;
-        let repair_bytes_per_ms = repair_bytes_per_ms(validator_set.thresholds(), link_mbit);
-        return lattice_policy::Config { repair_bytes_per_ms, ..Default::default() };
+        return with_repair(validator_set.thresholds(), validator_set.params().machines);
     }
     let is_on_one_host =
         at_my_host(&addresses(validator_set), me.into()) == validator_set.thresholds().size();

@@ -39,8 +39,6 @@ const MOST_DAMAGED: usize = 1024;
 /// Blocks restored at once. One that was never saved costs only waiting, so each of those makes
 /// room for one more, or a producer could hold repair up for as long as it had been flooding.
 const RESTORING: RangeInclusive<usize> = 6..=32;
-/// Besides its bytes, so the budget allows 100 small bundles a second.
-const LEAST_PRICE_MS: u64 = 10;
 const BURST_MS: u64 = 500;
 /// What a block that too few hold can cost, before it goes back to its page.
 const TRIES: u32 = 6;
@@ -94,8 +92,9 @@ pub(super) fn is_unjudged(ctx: &Context, block: &BlockId) -> bool {
     ctx.state.unjudged().any(|it| it.id == *block)
 }
 
+/// Beyond what its try has paid.
 fn price_ms(ctx: &Context, bundle_bytes: u64) -> u64 {
-    bundle_bytes / ctx.policy.repair_bytes_per_ms.max(1) as u64
+    ctx.policy.repair_ms(bundle_bytes) - ctx.policy.repair_block_ms
 }
 
 pub struct Repair {
@@ -172,7 +171,7 @@ impl Repair {
                 }
             }
         }
-        let until = self.helped_until.max(ctx.now) + LEAST_PRICE_MS + price_ms(ctx, bundle_bytes);
+        let until = self.helped_until.max(ctx.now) + ctx.policy.repair_ms(bundle_bytes);
         self.helped_until = until.min(ctx.now + MOST_HELPED_MS);
     }
 
@@ -342,7 +341,7 @@ impl Repair {
             let Some((&block, gap)) = due.min_by_key(|(_, gap)| order(gap)) else { return };
             if ctx.disk.chunks.lasts(&block, gap.tick) {
                 self.gaps.remove(&block);
-            } else if self.budget.take(ctx.now, LEAST_PRICE_MS, BURST_MS) {
+            } else if self.budget.take(ctx.now, ctx.policy.repair_block_ms, BURST_MS) {
                 // This run may have signed for a chunk that was then damaged.
                 let is_old = gap.page.is_some() || ctx.state.has_lapsed(gap.tick);
                 gap.has_lapsed = self.start.has_lapsed() && is_old;

@@ -356,8 +356,14 @@ const PAGES: u64 = 6750;
 
 /// Full load is ten blocks of 5 MiB a second. Every rebuild here succeeds at once, and nobody helps.
 fn after_ten_minutes_of_full_load() -> Progress {
+    after_ten_minutes_at(lattice_policy::Config::default().repair_bytes_per_ms)
+}
+
+fn after_ten_minutes_at(repair_bytes_per_ms: usize) -> Progress {
     let day = (0..PAGES).map(|page| records(page * 128..=page * 128 + 127, true));
     let mut rig = Rig::new(false, day.collect());
+    rig.h.facts().policy =
+        lattice_policy::Config { repair_bytes_per_ms, ..Default::default() }.into();
     rig.tick(VOTE_TICKS + 2);
     for _ in 0..6000 {
         rig.pass(100).into_iter().for_each(|block| rig.end(block, Outcome::Restored(5 << 20)));
@@ -370,6 +376,12 @@ fn after_ten_minutes_of_full_load() -> Progress {
 fn repair_keeps_up_with_the_full_load() {
     let restored = after_ten_minutes_of_full_load().restored;
     assert!(restored >= 6000, "it restored {restored} blocks while 6,000 were made");
+}
+
+/// Bug 9. The registrar of a small network grants that load from 870 Mbit/s on.
+#[test]
+fn with_half_of_the_least_link_repair_keeps_up_with_the_full_load() {
+    assert!(after_ten_minutes_at(870 * 125 / 2).restored >= 6000);
 }
 
 #[test]
