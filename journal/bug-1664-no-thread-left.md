@@ -10,6 +10,8 @@
 
 **The test.** In the case `no_threads`, no validator can start a thread for 40 s. All four ended before.
 
-**The cost.** Up to three more idle threads.
+**After a pause** of over 5 s the idle threads end all the same. So each runtime also has one that is never idle. If the host has no other, the disk's work waits until it has. Validators ended in the case `no_threads_after_a_pause` before.
 
-**Its limit.** A start needs threads. A validator that is paused for over 5 s can lose its idle ones, and so can still end if its host has none just then.
+**A start** cannot do without threads. It panicked, and now ends with a message that names the cause (`no_threads_at_a_start`).
+
+**The cost.** Up to six more threads.

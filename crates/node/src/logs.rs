@@ -20,6 +20,9 @@ use tracing_subscriber::EnvFilter;
 // `LATTICE_LOG` to follow one block. No journal entry covers it: see `docs/operating.md`.
 const DEFAULT_FILTER: &str = "info,commonware=error";
 
+pub(crate) const NO_THREADS: &str =
+    "this host can start no more threads; allow more process ids, and start again";
+
 const QUEUE_BYTES: usize = 1 << 20;
 const FLUSH_TIME: Duration = Duration::from_secs(2);
 
@@ -38,7 +41,10 @@ static STARTED: Once = Once::new();
 /// [`flush`] before the process ends.
 pub fn init() {
     STARTED.call_once(|| {
-        thread::Builder::new().name("log".into()).spawn(keep_writing).expect("a first thread");
+        if thread::Builder::new().name("log".into()).spawn(keep_writing).is_err() {
+            let _ = writeln!(stderr(), "error: {NO_THREADS}");
+            std::process::exit(1);
+        }
         let filter =
             EnvFilter::try_from_env("LATTICE_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
         let lines = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Queued);
