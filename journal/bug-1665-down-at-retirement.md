@@ -8,4 +8,6 @@
 
 **The cost.** Its file `retired.HASH.json` can lack the last proofs, which the next epoch has.
 
-**Its limit.** A validator that never saw the closing does not know whom to ask. Nor can it ask an epoch that has retired too. Its operator must then stop it.
+A validator that never saw the closing does not know whom to ask. The next epoch [brings it a discharge](bug-1546-an-old-epoch-cannot-call.md). The case `down_since_before_the_closing` failed before.
+
+**Its limit.** Once the next epoch has retired too, nobody knows its URL, and it knows nobody's. Its operator must then stop it.

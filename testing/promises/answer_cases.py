@@ -113,11 +113,11 @@ def make_table(net: Net) -> tuple[Table, Any]:
     table |= {f"get /v1/{route}": [Probe(f"/v1/{route}", "[]")] for route in ("disputes", "offences")}
     # These tell only of the server or its epoch, and deny nothing.
     plain = "status validators events checks genesis change change/opening change/handover change/earlier"
-    plain += " change/inherited change/locations change/genesis doctor/compiler"
+    plain += " change/inherited change/waiver change/locations change/genesis doctor/compiler"
     for path in ["/healthz", "/readyz", "/metrics", "/openapi.json", *(f"/v1/{it}" for it in plain.split())]:
         table[f"get {path}"] = [Probe(path)]
     # What is signed reaches these through the gateways and the commands. No client goes by one refusal.
-    for route in ("hand-in", "hand-in/ahead", "candidates", "orders", "change"):
+    for route in ("hand-in", "hand-in/ahead", "candidates", "orders", "change", "change/discharge"):
         table[f"post /v1/{route}"] = [Probe(f"/v1/{route}", "bad-request", 400, b"junk\n")]
     return table, block
 

@@ -75,6 +75,51 @@ def no_threads(net: Net) -> bool:
     return all(net.ask(validator, f"/v1/blocks/{block}/bundle")["status"] == 200 for validator in net.v)
 
 
+def no_threads_after_a_pause(net: Net) -> bool:
+    """The validators wake from a pause on hosts that can start no thread. None ends (bug 1664)."""
+    begin(net)
+    finalize(net, 0)
+    for validator in net.v:
+        validator.pause()
+        validator.disk("no_threads")
+    sleep(15)  # Idle threads end when they wake.
+    for validator in net.v:
+        validator.resume()
+    print("a post:", net.ask(net.gateways[0], "/v1/chains/a/blocks", b"\0\0block 1")["status"])
+    sleep(10)
+    for validator in net.v:
+        validator.disk("sound")
+    assert all(validator.process for validator in net.v), "a validator has ended"
+    bring_back(net.v)
+    return bool(finalize(net, 2))
+
+
+def no_threads_at_a_start(net: Net) -> bool:
+    """A validator that starts on a host without threads says why it ends, and loses nothing (bug 1664)."""
+    begin(net)
+    validator = net.v[0]
+    validator.kill()
+    validator.disk("no_threads")
+    validator.start()
+    until("it has ended", lambda: not validator.process)
+    assert "can start no more threads" in validator.last_words(), validator.last_words()
+    validator.disk("sound")
+    validator.start()
+    return validator.whole()
+
+
+def down_since_before_the_closing(net: Net) -> bool:
+    """A validator that has missed both its epoch's closing and its retirement ends by itself (bug 1665)."""
+    kept_mail_cases.begin(net, 10)
+    sleeper, *others = net.v
+    sleeper.copy_disk()
+    kept_mail_cases.change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    sleeper.roll_back()
+    until("the others have retired", lambda: all(has_retired(it) for it in others), 200)
+    sleeper.start()
+    return until("it has retired too", lambda: has_retired(sleeper), 200)
+
+
 def down_at_retirement(net: Net) -> bool:
     """A validator that is down while its epoch retires ends by itself after its next start (bug 1665)."""
     kept_mail_cases.begin(net, 10)
@@ -102,4 +147,7 @@ def has_retired(validator: Server) -> bool:
     return any(validator.data.glob("retired.*")) and not (validator.data / "log-blocks").exists()
 
 
-CASES = (replaced_by_readyz, mailboxes_by_readyz, no_threads, down_at_retirement, walled_in)
+CASES = (
+    *(replaced_by_readyz, mailboxes_by_readyz, no_threads, no_threads_after_a_pause, no_threads_at_a_start),
+    *(down_at_retirement, down_since_before_the_closing, walled_in),
+)

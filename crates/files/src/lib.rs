@@ -82,6 +82,13 @@ pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Reads a synced file from the device, where the system allows that. The cache would hide damage.
+pub fn read_uncached(path: &Path) -> io::Result<Vec<u8>> {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed);
+    fs::read(path)
+}
+
 /// The text in a file that a person may have saved. See [`text`].
 pub fn read_text(path: &Path) -> io::Result<String> {
     text(&fs::read(path)?)

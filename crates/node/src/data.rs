@@ -141,11 +141,13 @@ impl DataDir {
         self.remove(|name| {
             let store = name.strip_suffix("-bounds").unwrap_or(name);
             STORES.iter().chain(&RECORD_OF_VOTES).any(|(own, _)| *own == store)
-                || ["ballast", "compiled", "inherited.json"].contains(&name)
+                || ["ballast", "compiled", "inherited.json", crate::retirement::DISCHARGED]
+                    .contains(&name)
                 || [crate::moves::FILE, crate::moves::EARLIER_FILE, crate::retirement::COPIED]
                     .contains(&name)
                 || number_of_start(name).is_some()
-                || [crate::api::MAILBOXES, crate::moves::LATER_FILE].contains(&name)
+                || [crate::api::MAILBOXES, crate::api::RESTORING, crate::moves::LATER_FILE]
+                    .contains(&name)
         })
     }
 

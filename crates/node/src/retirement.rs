@@ -4,6 +4,7 @@
 //! expires, and also leaves that in one small file.
 //!
 //! One that was down when the others ended has no quorum to tell it the time. It asks the next epoch.
+//! One that cannot ask, or does not know whom, waits until the next epoch brings it a discharge.
 
 use crate::{api::Heirlooms, data::DataDir, moves, words::may_switch_off};
 use lattice_client::{Client, blocking};
@@ -23,6 +24,21 @@ const LEAST_LINGER_MS: u64 = 60_000;
 /// Holds the hash of a successor that has its copies. That one may retire first, and cannot be asked then.
 pub(crate) const COPIED: &str = "copied-by";
 
+/// Holds the hash of this epoch, once a quorum of the next has let it go.
+pub(crate) const DISCHARGED: &str = "discharged";
+
+pub(crate) fn note_discharge(data: &Path, genesis: Digest) -> std::io::Result<()> {
+    files::replace(&data.join(DISCHARGED), format!("{genesis}\n").as_bytes(), files::PUBLIC)
+}
+
+async fn is_discharged(validator: &Handle, data: &Path) -> bool {
+    names(data.join(DISCHARGED), validator.validator_set().hash()).await
+}
+
+async fn names(note: PathBuf, hash: Digest) -> bool {
+    blocking(move || files::read_text(&note)).await.is_ok_and(|it| it == format!("{hash}\n"))
+}
+
 /// It names its epoch, so that a copy in another's directory retires nothing.
 fn mark(data: &Path, genesis: Digest) -> PathBuf {
     data.join(format!("retired.{genesis}.json"))
@@ -41,17 +57,20 @@ async fn wait_until_left_behind(validator: &Handle, data: &Path) {
         let height = validator.state().height();
         sleep(linger(validator)).await;
         if validator.state().height() == height
-            && let Some(heir) = find_heir(validator, data).await
-            && heir.learn_locations().await
-            && let ask = (|at| heir.get::<Option<Digest>>(at, "/v1/change/earlier"))
-            && heir.agreed(heir.certain(), ask).await == Ok(None)
+            && (is_discharged(validator, data).await || is_outlived(validator, data).await)
         {
             return;
         }
     }
 }
 
-fn linger(validator: &Handle) -> Duration {
+async fn is_outlived(validator: &Handle, data: &Path) -> bool {
+    let Some(heir) = find_heir(validator, data).await else { return false };
+    let ask = |at| heir.get::<Option<Digest>>(at, "/v1/change/earlier");
+    heir.learn_locations().await && heir.agreed(heir.certain(), ask).await == Ok(None)
+}
+
+pub(crate) fn linger(validator: &Handle) -> Duration {
     let retention_ms = validator.validator_set().params().retention_ms;
     Duration::from_millis((retention_ms / LINGER_SHARE).max(LEAST_LINGER_MS))
 }
@@ -61,10 +80,12 @@ async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() ->
     let (mut heir, mut overdue) = (None, 0_u64);
     loop {
         sleep(2 * PAUSE).await;
+        if is_discharged(validator, data).await {
+            return;
+        }
         let Some(successor) = validator.state().moved_to() else { continue };
         let (path, text) = (data.join(COPIED), format!("{successor}\n"));
-        let noted = path.clone();
-        if blocking(move || files::read_text(&noted)).await.is_ok_and(|it| it == text) {
+        if names(path.clone(), successor).await {
             return;
         }
         if heir.is_none() {

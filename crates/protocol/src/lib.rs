@@ -16,6 +16,7 @@ mod chain_update;
 mod change;
 mod change_info;
 mod digest;
+mod discharge;
 #[cfg(feature = "engine")]
 mod engine;
 mod engine_vote;
@@ -71,6 +72,7 @@ pub use change::{
 };
 pub use change_info::{ArrivalsInfo, ChangeInfo, PhaseInfo};
 pub use digest::{BlockId, Digest, Head, decode, encode};
+pub use discharge::{Discharge, Waiver};
 #[cfg(feature = "engine")]
 pub use engine::{EngineDigest, EngineFinalization, EngineScheme, finalize_as};
 pub use entry::{Candidate, Entry, RelayBlock, RelayHeader};

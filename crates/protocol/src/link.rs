@@ -268,8 +268,9 @@ impl ValidatorSet {
     }
 
     /// The epoch that `link` leads to from this one.
-    fn followed_by(&self, link: &Link) -> Result<Arc<Self>, ProofError> {
-        let is_next = link.predecessor == self.hash() && link.epoch - 1 == self.epoch();
+    pub(crate) fn followed_by(&self, link: &Link) -> Result<Arc<Self>, ProofError> {
+        let is_next =
+            link.predecessor == self.hash() && link.epoch.checked_sub(1) == Some(self.epoch());
         let keys = exchanged(&self.genesis().keys(), &link.left, &link.came).filter(|_| is_next);
         let keys = keys.ok_or(ProofError::OtherGenesis)?;
         let hash = Link::genesis_hash(link.charter(&keys), link.opening);

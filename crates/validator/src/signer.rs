@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
     BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment, Tickets,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, Waiver,
 };
 use lattice_relay::{Pending, State};
 use lattice_store::{Key, SegmentStore};
@@ -54,6 +54,16 @@ fn recall(verdicts: &dyn Index, block: BlockId) -> Option<Recorded> {
     let recorded = |verdict: &Verdict| verdicts.kept_until(key(&block, *verdict)).is_some();
     let verdict = [Verdict::Valid, Verdict::Invalid].into_iter().find(recorded)?;
     Some(Recorded { block, verdict })
+}
+
+/// Signs this validator's waiver, and nothing else.
+pub fn waiver(
+    validator_set: Arc<ValidatorSet>,
+    keys: &ValidatorKeys,
+    validator: ValidatorIndex,
+) -> Box<dyn Fn() -> Signed<Waiver> + Send + Sync> {
+    let identity = keys.seed.identity();
+    Box::new(move || Signed::new(&validator_set, &identity, Waiver { validator }))
 }
 
 /// The verdicts on disk. Only jobs write here; the stages see them through [`Signer::recall`].

@@ -289,7 +289,7 @@ fn a_liar_cannot_have_a_snapshot_replaced_while_it_is_fetched() {
 #[test]
 #[ignore = "long"]
 fn a_large_snapshot_arrives_over_a_thin_link() {
-    let params = Params { total_module_bytes: 256 << 20, ..Params::with_block_time(3000) };
+    let params = Params { total_module_bytes: 256 << 20, ..Params::with_block_time(20) };
     let chains = Vec::from_iter((1..=26).map(|nth| "x".repeat(nth)));
     fetch_a_snapshot_slowly(params, &chains, 2_000_000, 2_000_000);
 }

@@ -136,6 +136,11 @@ pub struct Linked {
 }
 
 impl Api {
+    pub(super) fn has_inherited(&self) -> bool {
+        self.idle_mailboxes.are_inherited(&self.validator.state())
+            && self.predecessor.heirlooms.are_safe()
+    }
+
     fn heir(&self) -> Result<&lattice_client::Client, Problem> {
         self.heir.get().ok_or_else(|| Code::Unavailable.because("it has found no next epoch"))
     }
@@ -175,8 +180,7 @@ pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
     responses((status = 200, description = "True once all is on its disk", body = bool,
         content_type = "application/json")))]
 pub async fn inherited(State(api): State<Arc<Api>>) -> Json<bool> {
-    let has_mailboxes = api.idle_mailboxes.are_inherited(&api.validator.state());
-    Json(has_mailboxes && api.predecessor.heirlooms.are_safe())
+    Json(api.has_inherited())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -4,15 +4,17 @@
 //! Neither is in the state that is handed over. So each validator fetches them from the old epoch, or
 //! from its peers if that fails. All of it proves itself.
 
+mod file;
+
 use super::Api;
+use file::{FILE, Kept, Parts};
 use lattice_client::{Client, blocking, past::is_absent};
-use lattice_files as files;
 use lattice_http::{Code, Problem};
 use lattice_protocol::{ChainName, Digest, Proof, Tip, ValidatorIndex, ValidatorSet};
 use lattice_relay::{ProvenOffence, State};
 use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::de::IgnoredAny;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
@@ -24,71 +26,46 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
-const FILE: &str = "inherited.json";
 const PAUSE: Duration = Duration::from_secs(1);
 /// Peers that lack something may yet get it, so their denial stands only for this long.
 const DENIAL_LIFE: Duration = Duration::from_secs(30);
 /// Tips are fetched after this share of the retention. By then most chains have a newer one.
 const IDLE_SHARE: u64 = 48;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Kept {
-    tips: BTreeMap<ChainName, Proof>,
-    /// `None` until the whole list is here.
-    offences: Option<Vec<ProvenOffence>>,
-}
-
-impl Kept {
-    /// Nothing, if the file is missing or damaged.
-    async fn read(path: Option<PathBuf>, own: Arc<ValidatorSet>) -> Self {
-        let read = move || {
-            let kept: Self = serde_json::from_slice(&std::fs::read(path?).ok()?).ok()?;
-            kept.holds(&own).then_some(kept)
-        };
-        blocking(read).await.unwrap_or_default()
-    }
-
-    fn holds(&self, validator_set: &ValidatorSet) -> bool {
-        let mut offences = self.offences.iter().flatten();
-        self.tips.values().all(|proof| proof.verify(validator_set).is_ok())
-            && offences.all(|it| it.offence.verify(validator_set, &it.proof).is_ok())
-    }
-}
-
-#[derive(Default)]
-struct Parts {
-    tips: BTreeSet<ChainName>,
-    offences: bool,
-}
-
-impl Parts {
-    fn of(kept: &Kept) -> Self {
-        Self { tips: kept.tips.keys().cloned().collect(), offences: kept.offences.is_some() }
-    }
-}
-
 #[derive(Default)]
 pub struct Heirlooms {
     kept: Mutex<Kept>,
-    are_safe: AtomicBool,
-    on_disk: Mutex<Parts>,
-    /// What a quorum of this epoch lack too.
+    /// `kept` has all that the old epoch has to give.
+    are_gathered: AtomicBool,
+    /// `None` until the file has been read. It may have anything until then.
+    on_disk: Mutex<Option<Parts>>,
+    /// What a quorum of this epoch lack too, and the old one denies or is past its time for.
     lost: Mutex<Parts>,
 }
 
 impl Heirlooms {
     /// Whether all that the old epoch has to give is on this validator's disk.
     pub fn are_safe(&self) -> bool {
-        self.are_safe.load(Ordering::Relaxed)
+        self.are_gathered.load(Ordering::Relaxed) && self.are_written()
+    }
+
+    fn are_written(&self) -> bool {
+        let kept = Parts::of(&self.kept.lock());
+        *self.on_disk.lock() == Some(kept)
+    }
+
+    pub fn are_unread(&self) -> bool {
+        self.on_disk.lock().is_none()
     }
 
     pub fn is_lost(&self, name: &ChainName) -> bool {
-        self.lost.lock().tips.contains(name)
+        !self.are_unread() && self.lost.lock().tips.contains(name)
     }
 
-    /// How many parts this disk lacks, and another of this epoch may have.
+    /// How many parts this disk lacks, and another may have.
     pub fn missing(&self, own: &ValidatorSet, state: &State) -> u64 {
-        let (here, lost) = (self.on_disk.lock(), self.lost.lock());
+        let here = self.on_disk.lock().clone().unwrap_or_default();
+        let lost = self.lost.lock();
         let lacks = |(name, _): &(_, _)| !here.tips.contains(*name) && !lost.tips.contains(*name);
         let tips =
             if are_tips_due(own, state) { idle_tips(state).filter(lacks).count() } else { 0 };
@@ -107,7 +84,8 @@ impl Heirlooms {
         is_for_a_copy: bool,
     ) -> Result<Vec<ProvenOffence>, Problem> {
         if validator_set.seats().is_some() {
-            let code = if is_for_a_copy { Code::NoRecord } else { Code::Unavailable };
+            let is_sure = is_for_a_copy && !self.are_unread();
+            let code = if is_sure { Code::NoRecord } else { Code::Unavailable };
             let lacking = || code.because("the last epoch's evidence is not here yet");
             return self.kept.lock().offences.clone().ok_or_else(lacking);
         }
@@ -119,7 +97,8 @@ impl Heirlooms {
     /// What the next epoch keeps of this one and those before, as its file would have it.
     pub async fn bequest(validator: &Handle, data: &Path) -> Option<Vec<u8>> {
         let (own, state) = (validator.validator_set(), validator.state());
-        let mut kept = Kept::read(Some(data.join(FILE)), own.clone()).await;
+        let json = file::read(data.join(FILE)).await.unwrap_or_default();
+        let mut kept = Kept::parse(json, own.clone()).await;
         let carried = || Self::default().offences(own, false).unwrap_or_default();
         let offences = own_offences(validator, &state).await.ok()?;
         kept.offences.get_or_insert_with(carried).extend(offences);
@@ -190,28 +169,30 @@ async fn fetch_offences(source: &Client, own: &Arc<ValidatorSet>) -> Option<Vec<
     let anyone = rand::random_range(source.validator_set().thresholds().indices());
     let mut all = if agreed.is_empty() { Vec::new() } else { list(anyone).await.ok()? };
     all.iter_mut().for_each(|it| it.proof = own.linked(it.proof.clone()));
-    let (kept, own) = (Kept { offences: Some(all), ..Kept::default() }, own.clone());
-    let kept = blocking(move || Some(kept).filter(|kept| kept.holds(&own))).await?;
-    kept.offences.filter(|all| names(all) == agreed)
+    let own = own.clone();
+    let all = blocking(move || Some(all).filter(|all| file::are_proven(all, &own))).await;
+    all.filter(|all| names(all) == agreed)
 }
 
-/// Adds what it can to `kept`. Once that has the evidence, gives the chains whose tips it lacks.
+/// Adds what it can to the heirlooms. Once they have the evidence, gives the chains whose tips they lack.
 /// Those of which `source` has no proof either join the `denied`.
 async fn gather(
     api: &Api,
     source: &Client,
-    kept: &mut Kept,
     denied: &mut BTreeSet<ChainName>,
 ) -> Option<BTreeSet<ChainName>> {
     let (own, state) = (api.validator.validator_set(), api.validator.state());
+    let kept = &api.predecessor.heirlooms.kept;
     state.settled_age_ms()?;
-    if kept.offences.is_none() {
-        kept.offences = fetch_offences(source, own).await;
+    if kept.lock().offences.is_none()
+        && let Some(all) = fetch_offences(source, own).await
+    {
+        kept.lock().offences = Some(all);
     }
     let idle = BTreeMap::from_iter(idle_tips(&state).map(|(name, it)| (name.clone(), it.number)));
-    kept.tips.retain(|name, _| idle.contains_key(name));
+    kept.lock().tips.retain(|name, _| idle.contains_key(name));
     for (name, &number) in idle.iter().filter(|_| are_tips_due(own, &state)) {
-        if kept.tips.contains_key(name) {
+        if kept.lock().tips.contains_key(name) {
             continue;
         }
         let asking = if denied.contains(name) { source.hasty() } else { source.polling() };
@@ -220,56 +201,56 @@ async fn gather(
             false => asking.final_block(name, number).await,
         };
         match proof {
-            Ok(proof) => drop(kept.tips.insert(name.clone(), own.linked(proof))),
+            Ok(proof) => drop(kept.lock().tips.insert(name.clone(), own.linked(proof))),
             Err(no) => denied.extend(no.code().is_some_and(is_absent).then(|| name.clone())),
         }
     }
+    let kept = kept.lock();
     let lacking = idle.into_keys().filter(|name| !kept.tips.contains_key(name));
     kept.offences.is_some().then(|| lacking.collect())
 }
 
-/// Ends once all is on disk. A damaged file is fetched again.
+/// `data` is the validator's data directory, unless that is only simulated.
 pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBuf>) {
-    let (path, own) = (data.map(|data| data.join(FILE)), peers.validator_set().clone());
-    let (mut kept, mut pause) = (Kept::read(path.clone(), own).await, PAUSE);
-    let mut written = serde_json::to_vec(&kept).ok();
+    let mut file = file::Keeper::new(data, peers.validator_set().clone());
+    let Some(first) = api.upgrade() else { return };
+    file.tend(&first.predecessor.heirlooms).await;
+    drop(first);
+    tokio::spawn(gather_all(api.clone(), old, peers));
+    loop {
+        sleep(PAUSE).await;
+        let Some(api) = api.upgrade() else { return };
+        file.tend(&api.predecessor.heirlooms).await;
+    }
+}
+
+async fn gather_all(api: Weak<Api>, old: Client, peers: Client) {
     let (mut nowhere, mut not_with_peers) = (BTreeSet::new(), BTreeSet::new());
-    let mut asked = Instant::now();
+    let (mut asked, mut pause) = (Instant::now(), PAUSE);
     while let Some(api) = api.upgrade() {
-        *api.predecessor.heirlooms.kept.lock() = kept.clone();
+        let (heirlooms, has_retired) = (&api.predecessor.heirlooms, api.predecessor.has_retired());
         let asks_all = asked.elapsed() >= DENIAL_LIFE;
         if asks_all {
             (asked, not_with_peers) = (Instant::now(), BTreeSet::new());
         }
         // The old epoch stays until a quorum has it all, so it is asked also when it is overdue.
         let (mut first, mut second) = ((&old, &mut nowhere), (&peers, &mut not_with_peers));
-        if api.predecessor.has_retired() {
+        if has_retired {
             std::mem::swap(&mut first, &mut second);
         }
-        let mut lacking = gather(&api, first.0, &mut kept, first.1).await;
+        let mut lacking = gather(&api, first.0, first.1).await;
         if lacking.as_ref().is_none_or(|it| !it.is_empty()) {
-            lacking = gather(&api, second.0, &mut kept, second.1).await;
+            lacking = gather(&api, second.0, second.1).await;
         }
-        *api.predecessor.heirlooms.kept.lock() = kept.clone();
-        let heirlooms = &api.predecessor.heirlooms;
-        heirlooms.lost.lock().tips.clone_from(&not_with_peers);
-        if asks_all && kept.offences.is_none() {
+        // While the old epoch is owed, its silence says nothing.
+        let lost = not_with_peers.iter().filter(|name| has_retired || nowhere.contains(*name));
+        heirlooms.lost.lock().tips = lost.cloned().collect();
+        if asks_all && has_retired && heirlooms.kept.lock().offences.is_none() {
             let is_lost = is_evidence_lost(&peers).await;
             heirlooms.lost.lock().offences = is_lost;
         }
-        let json = serde_json::to_vec(&kept).ok();
-        if let Some((path, new)) = path.clone().zip(json.clone()).filter(|_| json != written) {
-            match blocking(move || files::replace(&path, &new, files::PUBLIC)).await {
-                Ok(()) => written.clone_from(&json),
-                Err(error) => tracing::warn!(%error, "cannot write {FILE}"),
-            }
-        }
-        let is_written = path.is_none() || json == written;
-        if is_written {
-            *heirlooms.on_disk.lock() = Parts::of(&kept);
-        }
-        if let Some(lacking) = lacking.filter(|_| is_written) {
-            heirlooms.are_safe.store(lacking.is_subset(&nowhere), Ordering::Relaxed);
+        if let Some(lacking) = lacking {
+            heirlooms.are_gathered.store(lacking.is_subset(&nowhere), Ordering::Relaxed);
             if lacking.is_empty() {
                 return;
             }
@@ -282,7 +263,7 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client, data: Option<PathBu
             );
         }
         // A proof that had expired before a carry-over is nowhere.
-        if api.predecessor.has_retired() {
+        if has_retired {
             pause = (pause * 2).min(if missing > 0 { DENIAL_LIFE } else { 3600 * PAUSE });
         }
         drop(api);

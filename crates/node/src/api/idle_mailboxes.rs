@@ -19,7 +19,7 @@ use lattice_relay::State as RelayState;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::PathBuf,
     sync::{Arc, Weak},
@@ -125,11 +125,12 @@ impl IdleMailboxes {
     }
 
     /// A damaged file counts as none.
-    async fn read(&self, root: Digest) -> io::Result<Option<Vec<u8>>> {
+    async fn read(&self, root: Digest, is_a_check: bool) -> io::Result<Option<Vec<u8>>> {
         let Some(folder) = &self.folder else { return Ok(None) };
         let path = folder.join(root.to_string());
         let is_sound = move |it: &Vec<u8>| decode(it).is_ok_and(|it: Mailbox| it.root() == root);
-        blocking(move || match fs::read(path) {
+        let read = move || if is_a_check { files::read_uncached(&path) } else { fs::read(&path) };
+        blocking(move || match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => Ok(Some(bytes?).filter(is_sound)),
         })
@@ -155,12 +156,31 @@ impl IdleMailboxes {
         (due.map(|(root, _)| *root).collect(), has_spent)
     }
 
+    /// Has those sought at once whose files are gone.
+    async fn miss_removed(&self, folder: PathBuf) {
+        let there: BTreeSet<_> =
+            blocking(move || files_in(folder).filter_map(|it| root_of(&it)).collect()).await;
+        for (root, entry) in self.entries.lock().iter_mut().flatten() {
+            if entry.standing == Standing::Kept && !there.contains(root) {
+                (entry.standing, entry.due) = (Standing::Missing, Instant::now());
+            }
+        }
+    }
+
     fn note(&self, root: Digest, standing: Standing, wait: Duration) {
         let (mut entries, mut entry) = (self.entries.lock(), Entry::new(standing, wait));
         let entries = entries.get_or_insert_default();
         entry.is_owed &= entries.get(&root).is_some_and(|old| old.is_owed);
         entries.insert(root, entry);
     }
+}
+
+fn files_in(folder: PathBuf) -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+fn root_of(file: &fs::DirEntry) -> Option<Digest> {
+    file.file_name().to_str()?.parse().ok()
 }
 
 struct Keeper {
@@ -199,7 +219,7 @@ impl Keeper {
     }
 
     async fn keep(&self, api: &Api, root: Digest, tip: Tip) -> Result<Standing, Problem> {
-        if let Ok(Some(_)) = api.idle_mailboxes.read(root).await {
+        if let Ok(Some(_)) = api.idle_mailboxes.read(root, true).await {
             return Ok(Standing::Kept);
         }
         let mailbox = match self.find(api, root, tip).await {
@@ -265,10 +285,9 @@ impl Keeper {
     async fn remove_all_but(&self, tips: BTreeMap<Digest, Tip>) {
         let folder = self.folder.clone();
         blocking(move || {
-            for file in fs::read_dir(folder).into_iter().flatten().flatten() {
-                let root = file.file_name().to_str().and_then(|name| name.parse().ok());
+            for file in files_in(folder) {
                 let is_unfinished = file.path().extension() == Some(files::UNFINISHED.as_ref());
-                if root.map_or(is_unfinished, |root: Digest| !tips.contains_key(&root)) {
+                if root_of(&file).map_or(is_unfinished, |root| !tips.contains_key(&root)) {
                     _ = fs::remove_file(file.path());
                 }
             }
@@ -282,6 +301,9 @@ pub async fn run(api: Weak<Api>) {
     while let Some(api) = api.upgrade() {
         if let Some(state) = api.state().ok().filter(|state| state.is_settled()) {
             let tips = tips(&state);
+            if !tips.is_empty() {
+                api.idle_mailboxes.miss_removed(keeper.folder.clone()).await;
+            }
             let (due, has_spent) = api.idle_mailboxes.follow(&tips, keeper.idle);
             if !due.is_empty() {
                 let (peers, moves) =
@@ -316,7 +338,7 @@ pub async fn idle_mailbox(
     Path(root): Path<Digest>,
     Query(Purpose { copy }): Query<Purpose>,
 ) -> Result<Response, Problem> {
-    let read = api.limits.waits.take(1)?.hold(api.idle_mailboxes.read(root)).await?;
+    let read = api.limits.waits.take(1)?.hold(api.idle_mailboxes.read(root, false)).await?;
     let kept =
         read.map_err(|_| Code::Unavailable.because("this validator cannot read its disk"))?;
     if kept.is_none() && !copy && api.idle_mailboxes.seeks(&*api.state()?, root) {

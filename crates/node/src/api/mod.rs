@@ -6,6 +6,7 @@
 mod chain_proof;
 mod change;
 mod courier;
+mod discharge;
 mod doors;
 mod explorer;
 mod hand_in;
@@ -27,6 +28,7 @@ mod waiting;
 pub(crate) use heirlooms::Heirlooms;
 pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
+pub(crate) use restored::MARK as RESTORING;
 
 use axum::{
     Router,
@@ -55,6 +57,8 @@ pub type Metrics = Arc<dyn Fn() -> String + Send + Sync>;
 
 struct Api {
     validator: Handle,
+    /// A simulated validator has none.
+    data: Option<PathBuf>,
     predecessor: predecessor::Predecessor,
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
@@ -116,6 +120,8 @@ struct Api {
         change::barred,
         change::earlier,
         change::inherited,
+        discharge::waiver,
+        discharge::discharge,
         change::locations,
         change::genesis
     )
@@ -132,10 +138,11 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         trials: trials::Trials::new(validator_set.thresholds().size()),
         predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
         validator,
+        data: data.clone(),
         metrics,
         limits: Default::default(),
         idle_mailboxes: idle_mailboxes::IdleMailboxes::new(data.as_deref()),
-        restored: Default::default(),
+        restored: restored::Restored::new(data.as_deref()),
         hand_ins: Default::default(),
         checking: Default::default(),
         header_checks: Default::default(),
@@ -150,12 +157,18 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     let state = move || Some(weak.upgrade()?.validator.state());
     tokio::spawn(crate::moves::follow_later(epoch, api.heir.clone(), data.clone(), state.clone()));
     tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
+    if let Some(data) = data.clone() {
+        tokio::spawn(restored::mark(Arc::downgrade(&api), data));
+    }
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
     if let Some((old, peers)) = api.validator.validator_set().seats().and(old.zip(peers)) {
         // Strangers' reads must not make these wait their turn.
         let (api, old) = (Arc::downgrade(&api), old.apart());
         tokio::spawn(courier::run(api.clone(), old.clone(), peers.clone()));
         tokio::spawn(heirlooms::run(api.clone(), old.clone(), peers.clone(), data.clone()));
+        if data.is_some() {
+            tokio::spawn(discharge::run(api, old.apart(), peers.clone()));
+        }
         tokio::spawn(crate::moves::follow_earlier(old, peers, data, state));
     }
     let own = Router::new()
@@ -187,6 +200,8 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/change/barred", get(change::barred))
         .route("/v1/change/earlier", get(change::earlier))
         .route("/v1/change/inherited", get(change::inherited))
+        .route("/v1/change/waiver", get(discharge::waiver))
+        .route("/v1/change/discharge", post(discharge::discharge))
         .route("/v1/change/locations", get(change::locations))
         .route("/v1/change/handover", get(change::handover))
         .route("/v1/change/genesis", get(change::genesis))

@@ -146,8 +146,11 @@ impl Predecessor {
     /// has yet to fetch it cannot answer.
     fn unless_sought(&self, is_it: impl Fn(&ChainName, &Tip) -> bool) -> Result<(), Problem> {
         let state = (self.state)();
-        let is_sought = |(name, tip)| is_it(name, tip) && !self.heirlooms.is_lost(name);
-        if Reach::now() != Reach::Copy && self.has_retired() && idle_tips(&state).any(is_sought) {
+        let may_get = |name| match Reach::now() {
+            Reach::Copy => self.heirlooms.are_unread(),
+            _ => self.has_retired() && !self.heirlooms.is_lost(name),
+        };
+        if idle_tips(&state).any(|(name, tip)| is_it(name, tip) && may_get(name)) {
             return Err(Code::Unavailable.because("this validator is still fetching that proof"));
         }
         Ok(())

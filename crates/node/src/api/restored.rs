@@ -1,20 +1,63 @@
 //! When a start has got back the files that peers give it over HTTP: mailboxes and inherited proofs.
 
+use super::Api;
+use lattice_client::blocking;
+use lattice_files as files;
 use parking_lot::Mutex;
-use std::time::{Duration, Instant};
+use std::{
+    path::{Path, PathBuf},
+    sync::Weak,
+    time::{Duration, Instant},
+};
 
+/// This disk has lost data, and has not got it all back. The chunks can be whole long before the rest.
+pub(crate) const MARK: &str = "restoring";
 /// How long a disk that seems whole waits for them. Peers' APIs may be out of its reach.
 const PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
-pub struct Restored(Mutex<(bool, Option<Instant>)>);
+pub struct Restored {
+    was_marked: bool,
+    progress: Mutex<(bool, Option<Instant>)>,
+}
 
 impl Restored {
+    pub fn new(data: Option<&Path>) -> Self {
+        let was_marked = data.is_some_and(|data| data.join(MARK).try_exists().unwrap_or(true));
+        Self { was_marked, progress: Mutex::default() }
+    }
+}
+
+impl Api {
     /// Once true, it stays so.
-    pub fn follow(&self, has_all: bool, had_lost_data: bool) -> bool {
-        let (is_restored, since) = &mut *self.0.lock();
+    pub(super) fn is_restored(&self) -> bool {
+        let repair = self.validator.status().repair;
+        if !repair.is_restored {
+            return false;
+        }
+        let (own, state) = (self.validator.validator_set(), self.validator.state());
+        let has_all = self.idle_mailboxes.are_restored()
+            && self.predecessor.heirlooms.missing(own, &state) == 0;
+        let (is_restored, since) = &mut *self.restored.progress.lock();
         let has_waited = since.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
-        *is_restored |= has_all || has_waited && !had_lost_data;
+        *is_restored |= has_all || has_waited && !repair.had_lost_data && !self.restored.was_marked;
         *is_restored
+    }
+}
+
+/// Keeps the [`MARK`] from when a loss is known until all is back.
+pub async fn mark(api: Weak<Api>, data: PathBuf) {
+    while let Some(api) = api.upgrade() {
+        let path = data.join(MARK);
+        if api.is_restored() {
+            // One that stays only has the next start wait without a limit.
+            return blocking(move || _ = std::fs::remove_file(path)).await;
+        }
+        if api.validator.status().repair.had_lost_data {
+            blocking(move || path.exists() || files::replace(&path, b"", files::PUBLIC).is_ok())
+                .await;
+        }
+        drop(api);
+        tokio::time::sleep(PAUSE).await;
     }
 }
