@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-import version_2
+import releases
 from acts import each
 from kept_mail_cases import change_validators, hand_over, mailboxes, remit, says, two_banks
 from mail_cases import Bank, haunt, is_sound
@@ -85,7 +85,7 @@ def offences(net: Net, server: Server) -> Any:
 def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
     """The same validators change to version 3. One team has not upgraded yet, nor has a verifier."""
     net.step("a change takes the genesis to version 3")
-    install(net, version_2.programs())
+    install(net, releases.programs(2))
     late = Chain(net, "late", "", "--burst", 1, every_ms=1000)
     late.make(b"")
     queued = [post(late, b"", "")[0] for _ in range(20)]
@@ -100,7 +100,7 @@ def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
     bank.send()
     bank.expect_all_at_the_gateway()
     bank.expect_all_at_the_validators()
-    old = [version_2.programs() / "lattice", "verify", "--genesis", net.genesis, "proof.json"]
+    old = [releases.programs(2) / "lattice", "verify", "--genesis", net.genesis, "proof.json"]
     subprocess.run(old, cwd=net.folder, check=True, capture_output=True)
 
     net.step("the gateway that was upgraded too late has kept its queue")
@@ -112,7 +112,7 @@ def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
 
 def upgrade(net: Net) -> bool:
     """Final and queued blocks, messages, an archive, ledgers, an offence and three epochs are all kept."""
-    install(net, version_2.programs())
+    install(net, releases.programs(2))
     net.found({5: ["back-invalid"], 6: ["back-invalid"]})
     shop, idle, bank = Chain(net, "shop", "bank"), Chain(net, "idle", ""), Sender(net)
     east, west = two_banks(net)

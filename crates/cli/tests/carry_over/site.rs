@@ -5,7 +5,7 @@ use serde_json::Value;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Command, Stdio},
     sync::LazyLock,
     time::Duration,
@@ -13,18 +13,13 @@ use std::{
 
 pub const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// The folder with a release's programs. They are built from its commit, unless the variable names one.
-fn release(commit: &str, variable: &str) -> PathBuf {
-    if let Some(folder) = std::env::var_os(variable) {
-        return folder.into();
-    }
-    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(commit);
-    let script = r#"mkdir -p "$2" && git archive "$1" | tar -x -C "$2" && cd "$2" &&
-        cargo build --locked -p lattice-cli --target-dir target"#;
-    let mut build = Command::new("sh");
-    build.args(["-c", script, "sh", commit]).arg(&source).current_dir(ROOT);
-    assert!(build.status().unwrap().success(), "cannot build commit {commit}");
-    source.join("target/debug")
+/// The folder with an earlier release's programs.
+fn release(version: &str) -> PathBuf {
+    let mut script = Command::new("python3");
+    script.arg(format!("{ROOT}/testing/promises/releases.py")).arg(version);
+    let built = script.output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    String::from_utf8(built.stdout).unwrap().trim_end().into()
 }
 
 pub struct Site {
@@ -50,8 +45,8 @@ impl Site {
         let http = http.no_proxy().build().unwrap();
         Self {
             folder: tempfile::tempdir().unwrap(),
-            old: LazyLock::new(|| release("d7b9d78", "LATTICE_RELEASE_1")),
-            second: LazyLock::new(|| release("17f47d9e", "LATTICE_RELEASE_2")),
+            old: LazyLock::new(|| release("1")),
+            second: LazyLock::new(|| release("2")),
             http,
         }
     }
