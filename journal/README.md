@@ -311,7 +311,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
 | [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
 | [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
-| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | **fixed in part** |
+| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
 | [131](bug-131-repeat-of-a-lost-file.md) | A gateway said 200 to a repeat of a block whose file it had lost. | fixed |
 | [132](bug-132-a-rivals-child.md) | `wrong-parent` was said of a parent that had no child, and became final. | fixed |
 | [133](bug-133-parked-answers.md) | One lying validator parked 16 MiB in a gateway for each request that waited for a proof. | fixed |
@@ -480,7 +480,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1010](bug-1010-an-old-epoch-moves.md) | An old epoch was lost when its validators moved. | fixed |
 | [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
 | [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
-| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | **fixed in part** |
+| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
 | [1014](bug-1014-an-archive-gave-up.md) | After a long stop, an archive denied blocks that it held. | fixed |
 | [1015](bug-1015-an-upgrade-like-it.md) | `chain upgrade --from` exited with 0 although its order had lost. | fixed |
 | [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
@@ -580,13 +580,13 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1543](bug-1543-an-import-forgot-old-ids.md) | An import left out the old ids of an earlier epoch's backup. | fixed |
 | [1544](bug-1544-a-damaged-genesis.md) | A backup did not mend a gateway's genesis or owner. | fixed |
 | [1545](bug-1545-a-bad-sector-in-an-archive.md) | An archive never fetched a block again that had a bad sector. | fixed |
-| [1546](bug-1546-an-old-epoch-cannot-call.md) | An old epoch that cannot call the new one never retires. | **open** |
+| [1546](bug-1546-an-old-epoch-cannot-call.md) | An old epoch that cannot call the new one never retires. | fixed |
 | [1547](bug-1547-a-foreign-backup.md) | Importing another chain's mail deleted untaken messages. | fixed |
 | [1548](bug-1548-a-mailbox-of-a-retired-epoch.md) | `chunks_missing` never became 0 after an upgrade. | fixed |
 | [1549](bug-1549-a-successor-that-nobody-finds.md) | A change completed although no client could find the new validators. | fixed |
 | [1550](bug-1550-a-carried-tip-without-a-header.md) | A carried-over idle chain could make no block under rules with messages. | fixed |
 | [1551](bug-1551-https-takes-a-serving-port.md) | A plan that turned HTTPS on took the running validator's port. | fixed |
-| [1560](bug-1560-limits-twice.md) | A second `chain limits` on a slowed chain was called incomplete. | **fixed in part** |
+| [1560](bug-1560-limits-twice.md) | A second `chain limits` on a slowed chain was called incomplete. | fixed |
 | [1561](bug-1561-a-discounted-time-again.md) | `chain check` still printed a discounted time. | fixed |
 | [1562](bug-1562-a-gateway-without-workers.md) | A gateway that could start no worker stayed ready. | fixed |
 | [1563](bug-1563-a-removed-authority.md) | A removed authority stayed believed. | fixed |
@@ -597,35 +597,35 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1574](bug-1574-an-overrun-quota.md) | An owner overran its module quota. | fixed |
 | [1575](bug-1575-a-named-start-floated.md) | A drop brought an upgrade before the block that its owner named. | fixed |
 | [1576](bug-1576-an-urgent-upgrade-was-rejected.md) | An urgent upgrade to a large module was rejected. | fixed |
-| [1580](bug-1580-final-bodies-orphaned.md) | After a failover, blocks whose bodies were final were called orphaned. | **fixed in part** |
+| [1580](bug-1580-final-bodies-orphaned.md) | After a failover, blocks whose bodies were final were called orphaned. | fixed |
 | [1581](bug-1581-a-gap-and-the-rate.md) | The limit on the queue refused the lost block that it waited for. | fixed |
-| [1582](bug-1582-another-networks-mail.md) | A backup of another network's mail was imported. | **fixed in part** |
-| [1583](bug-1583-two-damaged-blocks.md) | With two damaged blocks in a row, a gateway signed a sibling of the first. | **fixed in part** |
+| [1582](bug-1582-another-networks-mail.md) | A backup of another network's mail was imported. | fixed |
+| [1583](bug-1583-two-damaged-blocks.md) | With two damaged blocks in a row, a gateway signed a sibling of the first. | fixed |
 | [1584](bug-1584-a-damaged-block-in-a-backup.md) | An import did not keep a damaged block's place. | fixed |
-| [1585](bug-1585-heavy-blocks-and-the-burst.md) | Blocks above their chain's mean still waited over a minute. | **fixed in part** |
-| [1586](bug-1586-prepare-by-new-rules.md) | A standby's `/prepare` refuses a stored body that then becomes final. | **open** |
-| [1587](bug-1587-another-envelope.md) | A post gets 200 for the same body with other messages. | **open** |
+| [1585](bug-1585-heavy-blocks-and-the-burst.md) | Blocks above their chain's mean still waited over a minute. | fixed |
+| [1586](bug-1586-prepare-by-new-rules.md) | A standby's `/prepare` refused a stored body that then became final. | fixed |
+| [1587](bug-1587-another-envelope.md) | A post got 200 for the same body with other messages. | fixed |
 | [1588](bug-1588-the-inbox-of-all.md) | With `--senders all`, the inbox left out a final message in an outage. | fixed |
-| [1589](bug-1589-an-expired-twin.md) | Once a proof has expired, a post on the old id of the final tip gets 409. | **open** |
+| [1589](bug-1589-an-expired-twin.md) | Once a proof had expired, a post on the old id of the final tip got 409. | fixed |
 | [1590](bug-1590-ready-without-mailboxes.md) | `/readyz` passed without the idle chains' mailboxes. | fixed |
 | [1591](bug-1591-refusals-held-connections.md) | Refused reads held every connection of their address. | fixed |
 | [1600](bug-1600-a-trial-holds-up-a-change.md) | A trial holds up a change of validators. | **fixed in part** |
 | [1601](bug-1601-a-valid-block-lapses.md) | A valid block that overruns its time loses its place. | **open** |
-| [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **open** |
+| [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **fixed in part** |
 | [1620](bug-1620-a-damaged-queued-block.md) | One damaged queued block kept a gateway from starting. | fixed |
-| [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | **fixed in part** |
+| [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | fixed |
 | [1622](bug-1622-refused-by-new-rules.md) | A standby refused a bundle that then became final. | **fixed in part** |
 | [1623](bug-1623-an-import-skipped-files.md) | An archive's import passed over files that it could not read. | fixed |
 | [1624](bug-1624-a-damaged-letter.md) | A repeated import got 200 and left a damaged letter on disk. | fixed |
 | [1625](bug-1625-holes-in-a-restore.md) | Five holes in the restoring of a gateway's backup. | fixed |
 | [1626](bug-1626-a-slow-block-after-a-restart.md) | A restarted gateway built on a block that it had dropped as too slow. | fixed |
-| [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | **fixed in part** |
+| [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | fixed |
 | [1628](bug-1628-a-token-for-all.md) | A gateway accepted a token file that any user could read. | fixed |
-| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waits for another chain's. | **open** |
-| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **open** |
+| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waited for another chain's. | fixed |
+| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **fixed in part** |
 | [1640](bug-1640-an-old-orphan.md) | A liar could have an earlier epoch's orphan called `received`. | fixed |
 | [1641](bug-1641-status-in-an-outage.md) | `lattice status` printed an age from before its wait, and a gateway advised a risk. | fixed |
-| [1642](bug-1642-a-flood-of-posts.md) | Nothing limited the rate of posts. | fixed |
+| [1642](bug-1642-a-flood-of-posts.md) | Nothing limited the rate of posts. | **fixed in part** |
 | [1644](bug-1644-a-saved-mesh-address.md) | `change status --save` wrote a mover's loopback address. | fixed |
 | [1645](bug-1645-a-lapse-undoes-edits.md) | A lapse undid the edits of a configuration. | fixed |
 | [1646](bug-1646-a-plan-for-a-closed-epoch.md) | `ceremony plan --follows` took a closed epoch. | fixed |
@@ -645,12 +645,39 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1701](bug-1701-a-doctor-under-faults.md) | The doctor passed failing reads and stopped workers, and hung on a stalled disk. | fixed |
 | [1702](bug-1702-one-key-in-two-files.md) | `join` founded a validator again with another file of the same key. | fixed |
 | [1703](bug-1703-a-join-finds-its-own-port.md) | Just after a kill, `join` found its own port in use. | fixed |
-| [1704](bug-1704-a-message-in-flight.md) | `change withdraw` and `move` exited with 0 while an earlier message could still undo them. | **fixed in part** |
-| [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | **open** |
+| [1704](bug-1704-a-message-in-flight.md) | `change withdraw` and `move` exited with 0 while an earlier message could still undo them. | fixed |
+| [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | fixed |
 | [1720](bug-1720-a-drill-switched-off-too-soon.md) | A drill blamed honest validators when an epoch retired. | fixed |
 | [1721](bug-1721-memory-that-seemed-to-leak.md) | A calm validator's memory kept growing. | fixed |
 | [1722](bug-1722-a-stamp-outside-the-root.md) | The state's root leaves out a field that a rule reads. | **fixed in part** |
 | [1740](bug-1740-remembered-moves.md) | A gateway's remembered moves overrode a current genesis. | fixed |
-| [1741](bug-1741-old-moves-replayed.md) | A liar's replay of old moves sends a gateway to dead addresses. | **open** |
-| [1742](bug-1742-moves-after-a-restore.md) | A restored gateway calls the validators before it recalls their moves. | **open** |
-| [1743](bug-1743-moves-after-a-crossing.md) | A gateway that has crossed does not ask the old validators for moves. | **open** |
+| [1741](bug-1741-old-moves-replayed.md) | A liar's replay of old moves sent a gateway to dead addresses. | fixed |
+| [1742](bug-1742-moves-after-a-restore.md) | A restored gateway called the validators before it recalled their moves. | fixed |
+| [1743](bug-1743-moves-after-a-crossing.md) | A gateway that had crossed did not ask the old validators for moves. | fixed |
+| [1790](bug-1790-posts-behind-a-distant-quorum.md) | A quick producer falls behind a distant quorum. | **open** |
+| [1800](bug-1800-a-change-set-relay-time-back.md) | A change of validators set relay time back, and chains with messages stopped. | fixed |
+| [1801](bug-1801-heirlooms-were-never-checked.md) | A running validator never checked its inherited proofs. | fixed |
+| [1823](bug-1823-a-stale-outbox.md) | The outbox missed messages that were final when it was asked. | fixed |
+| [1826](bug-1826-a-receipt-had-many-spellings.md) | A receipt passed with added members in its proof. | fixed |
+| [1840](bug-1840-an-alerts-advice.md) | An alert advised the copy that destroys an archive's blocks. | fixed |
+| [1841](bug-1841-a-late-archive-disk.md) | A gateway whose archive's disk was mounted late archived nothing. | fixed |
+| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | fixed |
+| [1846](bug-1846-an-inner-archive.md) | A backup did not mend an archive inside the data directory. | fixed |
+| [1847](bug-1847-changed-digits.md) | A backup mended no changed digit in a genesis, an owner or the twins. | fixed |
+| [1900](bug-1900-a-registration-in-force-called-rejected.md) | A registration that had taken effect was called rejected. | fixed |
+| [1920](bug-1920-each-post-waited.md) | In a long outage, each post in doubt waited 20 s. | fixed |
+| [1921](bug-1921-refused-in-an-outage.md) | In an outage, a queued rival refused a body that might be final. | fixed |
+| [1922](bug-1922-a-passing-failure-to-compile.md) | A passing failure to compile was believed for ten minutes. | fixed |
+| [1923](bug-1923-an-impossible-stand-in.md) | A test of orders failed now and then under load. | fixed |
+| [1924](bug-1924-a-half-spread-block.md) | A half-spread block holds up a gateway that has lost it. | **open** |
+| [1940](bug-1940-a-validators-old-moves.md) | A validator's file of moves overrode a current genesis. | fixed |
+| [1941](bug-1941-an-import-mends-too-little.md) | An import did not mend files that were no text or could not be read. | fixed |
+| [1942](bug-1942-damaged-twins.md) | A damaged list of twins stopped a gateway's start. | fixed |
+| [1943](bug-1943-a-backups-damaged-owner.md) | A damaged owner or genesis in a backup blocked the whole import. | fixed |
+| [1944](bug-1944-a-closed-epoch-is-never-ready.md) | A closed epoch's validator never passed `/readyz`. | fixed |
+| [1945](bug-1945-no-alert-for-slow-chains.md) | No alert saw the waits of chains with slow checks. | fixed |
+| [1960](bug-1960-a-removed-mailbox.md) | A removed mailbox went unnoticed for up to an hour. | fixed |
+| [1961](bug-1961-unread-heirlooms.md) | Inherited proofs that a start could not read were forgotten. | fixed |
+| [1962](bug-1962-lost-by-peers-alone.md) | A proof counted as lost while the old validators had it. | fixed |
+| [1963](bug-1963-a-restart-made-a-new-disk-ready.md) | A restart made a new disk ready without its mailboxes. | fixed |
+| [1964](bug-1964-a-slowed-chains-strays.md) | A gateway took up only part of a slowed chain's strays. | fixed |
