@@ -1,16 +1,20 @@
 """Cases on repeats after a failover, and on what else a gateway must not take. cases.py runs them."""
 
+import functools
+import os
 import shutil
+import subprocess
 import sys
 from time import sleep
-from typing import Any
+from typing import Any, Callable
 
 from acts import bring_back, each
 from gateway_cases import stage, update
 from kept_mail_cases import begin, wait_until_gone
 from letter_cases import queue
-from net import Net, Server
-from postman import ZERO, Chain, sending, until
+from net import Net, Server, at_once
+from order_cases import padded
+from postman import POSTMAN, ZERO, Chain, sending, until
 
 CONTROL = "--control" in sys.argv
 
@@ -86,29 +90,126 @@ def prepare_in_an_outage(net: Net) -> bool:
     return shop.call(f"/prepare?{query}", b"it may be final").status == 503
 
 
-def twins_with_other_messages(net: Net) -> bool:
-    """Bodies that a standby has made final, with one more message, are final under their first ids too (bug 1580)."""
-    begin(net, 86400)
-    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank", "--burst", 1, every_ms=3_600_000)
+def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
+    """A standby makes four of five queued bodies final. The first gateway then says of none that it has lost."""
     first, standby = shop.gateway, standby_of(net, "shop", "--senders", "bank")
-    old, bodies = [shop.make(b"first")["id"]], [b"pay %d" % number for number in range(4)]
+    old, bodies, bundles = [shop.make(bytes(4))["id"]], [b"\0\0\0\0pay %d" % number for number in range(5)], []
     for body in bodies:
-        old.append(queue(shop, old[-1], body))
+        bundles.append(shop.insist(f"/prepare?parent={old[-1]}", body).body)
+        old.append(shop.insist(f"/blocks?parent={old[-1]}", bundles[-1]).json()["id"])
     each(Server.kill, [first, *net.v])
     bring_back(net.v)
     shop.gateway = standby
-    bank.make(sending([("shop", b"news")]))
-    until("it is ready", lambda: shop.peer("bank").get("ready"))
+    meanwhile()
     update(net, "limits", "shop", "--key", "registrar.key", "--interval-ms", 200)
     new = old[:1]
-    for body in bodies:
+    for body in bodies[:4]:
         new.append(shop.make(body, f"parent={new[-1]}")["id"])
     assert new[1] != old[1]
     bring_back([first])
     shop.gateway = first
-    until("its queue has ended", lambda: not list(first.data.glob("queue/*")))
-    said = [shop.insist(f"/v1/blocks/{block}").json()["id"] for block in old]
-    return said == new and [queue(shop, *pair) for pair in zip(old, bodies, strict=False)] == new[1:]
+    until("its queue has ended", lambda: not list(first.data.glob("**/queue/*")))
+    said = [shop.insist(f"/v1/blocks/{block}").json() for block in old]
+    print("the old ids are called", stages := [it["stage"] for it in said])
+    assert stages == ["final"] * 5 + ["dropped"] and [it["id"] for it in said[:5]] == new
+    return all(shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == queue(shop, old[at], bodies[at]) == new[at + 1] for at in range(4))
+
+
+def twins_with_other_messages(net: Net) -> bool:
+    """Bodies that a standby has made final, with one more message, are final under their first ids too (bug 1580)."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), slow_shop(net, POSTMAN)
+
+    def send() -> None:
+        bank.make(sending([("shop", b"news")]))
+        until("it is ready", lambda: shop.peer("bank").get("ready"))
+
+    return fail_over(net, shop, send)
+
+
+def twins_with_other_heads(net: Net) -> bool:
+    """The same, with another number of validators, and rules that give other heads (bug 1821)."""
+    begin(net, 86400)
+
+    def change() -> None:
+        change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+        update(net, "upgrade", "shop", net.module(2), "--key", "owner.key", "--from", 2)
+
+    return fail_over(net, slow_shop(net, net.module(1)), change)
+
+
+def twins_in_a_later_epoch(net: Net) -> bool:
+    """The same, with twins that leave the same heads, in a network that has changed its validators (bug 1828)."""
+    begin(net, 86400)
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    first, second = (padded(net, f"{size}.wat", size) for size in (1, 2))
+    return fail_over(net, slow_shop(net, first), lambda: update(net, "upgrade", "shop", second, "--key", "owner.key"))
+
+
+def twins_in_a_race(net: Net) -> bool:
+    """A post is not refused because its bundle becomes final, behind a twin, while it is decided (P39; bug 1827)."""
+    begin(net, 86400)
+    net.register("a", "--cpu-ms", 100, interval_ms=100)
+    gateways, base = [net.gateway("a"), standby_of(net, "a")], ZERO
+
+    def race(gateway: Server) -> int:
+        parent, path = base, "/v1/chains/a/blocks?" + "cpu_ms=90&" * (gateway is gateways[0])
+        for bundle in bundles[:2]:
+            if (answer := net.ask(gateway, f"{path}current=false&parent={parent}", bundle))["status"] != 200:
+                return int(answer["status"])
+            parent = answer["got"]["id"]
+        sleep(0.3 * (gateway is gateways[1]))
+        end = net.now() + 4
+        while (answer := net.ask(gateway, f"{path}parent={parent}", bundles[2]))["status"] != 409 and net.now() < end:
+            if (answer["got"] or {}).get("stage") == "final":
+                break
+        return int(answer["status"])
+
+    def final_id(bundle: bytes) -> Any:
+        got = net.ask(gateways[0], f"/v1/chains/a/blocks?parent={base}&wait=final", bundle)["got"] or {}
+        return got.get("stage") == "final" and got["id"]
+
+    for _ in range(60):
+        bundles = [b"\0\0" + net.rng.randbytes(size) for size in (200_000, net.rng.choice([300, 1 << 20, 4 << 20]), 300)]
+        if 409 in at_once(race, gateways):
+            return False
+        for bundle in bundles:
+            base = until("it is final", functools.partial(final_id, bundle))
+    return True
+
+
+def twins_with_envelopes(net: Net) -> bool:
+    """The same, after the upgrade that turns messages on (bug 1822)."""
+    begin(net, 86400)
+    return fail_over(net, slow_shop(net, net.module(1)), lambda: update(net, "upgrade", "shop", POSTMAN, "--key", "owner.key"))
+
+
+def slow_shop(net: Net, module: str) -> Chain:
+    return Chain(net, "shop", "bank", "--burst", 1, module=module, every_ms=3_600_000)
+
+
+def payments_over_https(net: Net) -> bool:
+    """`lattice-payments` believes the authorities in LATTICE_CA_FILE (P251; bug 1820)."""
+    begin(net, 86400)
+
+    def run(line: str, **env: str) -> str:
+        done = subprocess.run(line.split(), cwd=net.folder, capture_output=True, text=True, timeout=90, env=os.environ | env)
+        return done.stdout + done.stderr
+
+    key, pay = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes", f"{net.program}-payments"
+    (net.folder / "names").write_text(f"subjectAltName=IP:{net.host}")
+    run(f"openssl req -x509 {key} -subj /CN=ca -keyout ca.key -out ca.pem")
+    run(f"openssl req {key} -subj /CN=api -keyout tls.key -out tls.csr")
+    run("openssl x509 -req -in tls.csr -CA ca.pem -CAkey ca.key -CAcreateserial -extfile names -out tls.pem")
+    run(f"{pay} keygen alice.key"), run(f"{pay} rules pay.wasm")
+    net.register("payments", "--first-head", run(f"{pay} init --fund alice.key=100").split()[0], module="pay.wasm")
+    (gateway := net.gateway("payments")).kill()
+    gateway.command += ["--tls-certificate", str(net.folder / "tls.pem"), "--tls-key", str(net.folder / "tls.key")]
+    gateway.start()
+    transfer = f"{pay} transfer --from alice.key --to alice.key --amount 5 --gateway https://{net.host}:{gateway.port}"
+    until("its authority is unknown", lambda: "UnknownIssuer" in run(transfer))
+    assert "expected certificates" in run(transfer, LATTICE_CA_FILE="names")
+    return "is final" in run(transfer, LATTICE_CA_FILE="ca.pem")
 
 
 def post_on_an_expired_twin(net: Net) -> bool:
@@ -207,7 +308,8 @@ CASES = (
     prepare_by_new_rules,
     same_body_other_messages,
     prepare_in_an_outage,
-    twins_with_other_messages,
+    *(twins_with_other_messages, twins_with_other_heads, twins_with_envelopes, payments_over_https),
+    *(twins_in_a_later_epoch, twins_in_a_race),
     post_on_an_expired_twin,
     another_networks_mail,
     heavy_blocks_in_a_minute,

@@ -42,14 +42,14 @@ pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
 pub use config::Config;
 pub use connections::connections;
-pub use deliver::{Progress, Undelivered, against_final, is_saved, machine};
+pub use deliver::{Progress, Undelivered, is_saved, machine};
 pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
-pub use twins::{Crossing, twin};
+pub use twins::{Crossing, has_body, twin};
 
 use connections::http;
 use futures::future::BoxFuture;

@@ -8,7 +8,11 @@
 use crate::{
     Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
 };
-use lattice_protocol::{BlockId, ChainName, Header, Proof, SignedHeader, SigningKey, ValidatorSet};
+use bytes::Bytes;
+use lattice_mail::Opened;
+use lattice_protocol::{
+    BlockId, ChainName, Header, Mail, Proof, SignedHeader, SigningKey, ValidatorSet,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -20,20 +24,31 @@ const PAUSE: Duration = Duration::from_millis(100);
 const ASKED: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Whether they are the same bundle in the same place, and so one block to their producer, whatever
-/// rules, time or parts each was signed with. Their parents may be twins, even with different heads.
-pub(crate) fn are_same(one: &Header, other: &Header) -> bool {
-    let content = |it: &Header| (it.chain.clone(), it.number, it.bundle_bytes, it.chunk_root);
-    let has_other_start = one.parent != other.parent && one.parent_head != other.parent_head;
-    content(one) == content(other) && (has_other_start || are_alike(one, other))
+/// Whether they have the same body at the same number, and so are one block to their producer, whatever
+/// rules, time, parts or envelope each has. `None` if only a bundle can tell. Nothing else may call them
+/// rivals, unless their parents are: twins can start from different heads, and leave different ones.
+pub(crate) fn have_one_body(one: &Header, other: &Header, may_span_epochs: bool) -> Option<bool> {
+    let run = |it: &Header| (it.parent_head, it.rules, it.parts);
+    let has_other_result = run(one) == run(other) && one.head != other.head;
+    let has_its_size = one.bundle_bytes == other.bundle_bytes;
+    match (&one.mail, &other.mail) {
+        _ if (&one.chain, one.number) != (&other.chain, other.number) => Some(false),
+        (Some(one), Some(other)) => Some(one.body == other.body),
+        // One of them has another bundle, or is invalid.
+        (None, None) if has_other_result => Some(false),
+        _ if has_its_size && one.chunk_root == other.chunk_root => Some(true),
+        (None, None) if !(has_its_size && may_span_epochs) => Some(false),
+        _ => None,
+    }
 }
 
-/// Whether they may be, if they are of different epochs. Only other rules give a bundle another result.
-pub(crate) fn are_alike(one: &Header, other: &Header) -> bool {
-    let input = |it: &Header| (it.number, it.parent_head, it.bundle_bytes);
-    one.chain == other.chain
-        && input(one) == input(other)
-        && (one.rules != other.rules || (one.head, &one.mail) == (other.head, &other.mail))
+/// Whether the block of `header` has this bundle, or its body. Either may lack an envelope.
+pub fn has_body(validator_set: &ValidatorSet, header: &Header, bundle: &Bytes) -> bool {
+    let body = Opened::new(bundle).ok().map(|it| it.body);
+    match &header.mail {
+        Some(mail) => mail.body == Mail::hash_of(body.as_ref().unwrap_or(bundle)),
+        None => body.iter().chain([bundle]).any(|it| describes(validator_set, header, it)),
+    }
 }
 
 /// The header that `old` has in the epoch of `validator_set`, on `parent`.
@@ -59,15 +74,12 @@ impl Client {
     /// That one is owed, while the closing may have cut the spreading of the other short.
     pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
         let (winner, header) = (&proof.header, header.clone());
-        if are_same(&header, winner) || winner.has_body_of(&header) {
-            return Ok(*winner != header);
-        }
-        if proof.links.is_empty() || !are_alike(&header, winner) {
-            return Ok(false);
+        if let Some(has_it) = have_one_body(&header, winner, !proof.links.is_empty()) {
+            return Ok(has_it && *winner != header);
         }
         let (bundle, validator_set) =
             (self.bundle(winner.id()).await?, self.validator_set().clone());
-        Ok(blocking(move || describes(&validator_set, &header, &bundle)).await)
+        Ok(blocking(move || has_body(&validator_set, &header, &bundle)).await)
     }
 
     /// Whether the final block of `proof` is known to be a rival of block `id`, and not its twin.
@@ -167,10 +179,9 @@ impl Crossing {
                 proof => proof?.header,
             };
             // The parent's twin is unknown if its proof has expired, or its file is lost.
-            let is_alike = match [old.parent, parent].contains(&winner.parent) {
-                true => are_alike(&old, &winner) || are_same(&old, &winner),
-                false => are_alike(&old, &winner) && !self.losers.contains(&old.parent),
-            };
+            let may_share_parent = [old.parent, parent].contains(&winner.parent)
+                || old.parent_head == winner.parent_head && !self.losers.contains(&old.parent);
+            let is_alike = may_share_parent && have_one_body(&old, &winner, true) != Some(false);
             let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
             let twin = blocking(move || Some(winner).filter(is_twin)).await;
             self.losers.extend(twin.is_none().then(|| old.id()));

@@ -2,15 +2,15 @@
 
 use super::{
     Disk, DiskError, Gateway,
+    crossing::as_asked,
     ledger::{Ledger, disk_fails, terms_are_old},
-    mail::has_body_of,
     parents::{doubt, leads_elsewhere},
     repeats::in_doubt,
     twins::Fate,
     wishes::{Wishes, has_another_envelope},
 };
 use bytes::Bytes;
-use lattice_client::{Draft, Work, blocking, describes};
+use lattice_client::{Draft, Work, blocking, describes, has_body};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -56,11 +56,6 @@ impl Post {
         self.head.is_none_or(|head| head == header.head)
             && self.wishes.are_met(&self.bundle, header)
     }
-
-    /// Whether this block has its bundle or its body, whatever else its poster has asked for.
-    pub fn has_contents_of(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
-        has_body_of(header, &self.bundle) || describes(validator_set, header, &self.bundle)
-    }
 }
 
 impl Gateway {
@@ -104,10 +99,8 @@ impl Gateway {
         {
             answer = self.decide(post).await;
         }
-        let own = post.clone();
-        let is_it = move |set: &ValidatorSet, header: &Header| own.has_contents_of(set, header);
         if let Err(refusal) = &answer
-            && self.finds_stored(refusal, post.parent, is_it).await?
+            && self.finds_stored(refusal, post.parent, post.bundle.clone()).await?
         {
             return self.decide(post).await;
         }
@@ -250,17 +243,20 @@ impl Gateway {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
         self.restore_mail(&child, &bundle).await?;
+        if let Some(own) = self.ended_twin(&child, post.clone()).await {
+            return Ok(as_asked(child, own));
+        }
         let compare = move || match post.repeats(&validator_set, &header) {
             true => (true, true, true),
             false => (
                 describes(&validator_set, &header, &post.bundle),
                 post.stands_for(&header),
-                has_body_of(&header, &post.bundle),
+                has_body(&validator_set, &header, &post.bundle),
             ),
         };
         let (has_its_bundle, is_same, has_its_body) = blocking(compare).await;
         if child.parent != parent.id && (has_its_bundle || has_its_body) {
-            return Err(self.unless_a_twin(parent.id).await);
+            return Err(self.unless_a_twin(parent).await);
         }
         if is_same {
             return self

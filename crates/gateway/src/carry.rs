@@ -6,7 +6,7 @@ use super::{
     twins::{Fate, behind_a_twin},
 };
 use futures::TryFutureExt;
-use lattice_client::{Draft, Progress, Undelivered, against_final};
+use lattice_client::{Draft, Progress, Undelivered};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{Header, Proof, WINDOW};
 use std::{
@@ -56,8 +56,7 @@ impl Gateway {
                 self.keep_mail(&proof, &draft.bundle).await;
                 self.insist(header, |disk, header| disk.finalize(header)).await;
             }
-            Err(Undelivered::Orphaned) => self.bury(&header, self.orphans_end(&header).await).await,
-            Err(why) => self.bury(&header, why).await,
+            Err(why) => self.bury(&header, self.end_by_ancestors(&header, why).await).await,
         }
     }
 
@@ -84,7 +83,9 @@ impl Gateway {
             if self.ledger.borrow().has_passed(header) {
                 let number = header.number.min(self.ledger.borrow().final_number());
                 match self.due_proof(number).await {
-                    Ok(proof) => return against_final(header, proof).unwrap_or(ending),
+                    Ok(proof) => {
+                        return self.client.end_by_final(header, proof).await.unwrap_or(ending);
+                    }
                     // A chain's origin has no proof.
                     Err(problem) if number == 0 || !problem.code.is_passing() => return ending,
                     Err(_) => {}
@@ -102,7 +103,13 @@ impl Gateway {
     }
 
     /// A block is no orphan if its ancestor has only lost to its own twin. Its bundle can still follow.
-    async fn orphans_end(&self, header: &Header) -> Undelivered {
+    async fn end_by_ancestors(&self, header: &Header, why: Undelivered) -> Undelivered {
+        match why {
+            Undelivered::Orphaned => {}
+            Undelivered::Undetermined(_) if header.number > self.ledger.borrow().final_number() => {
+            }
+            _ => return why,
+        }
         let ended = Instant::now();
         loop {
             let fate = self.confirm(ended).and_then(|()| self.fate(header.id()));
@@ -110,7 +117,8 @@ impl Gateway {
                 Ok(Some(Fate::Twin(number))) => return behind_a_twin(number),
                 Err(problem) if problem.code.is_passing() => tokio::time::sleep(RETRY).await,
                 Err(problem) => return Undelivered::Undetermined(problem.detail),
-                Ok(_) => return Undelivered::Orphaned,
+                Ok(Some(Fate::Lost)) => return Undelivered::Orphaned,
+                Ok(_) => return why,
             }
         }
     }

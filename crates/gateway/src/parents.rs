@@ -74,7 +74,7 @@ impl Gateway {
             }
             // The final tip was looked for above.
             Stage::Expired if status.number >= finalized.number => {
-                Err(self.unless_a_twin(id).await)
+                Err(self.unless_a_twin(status.header.tip()).await)
             }
             _ => Ok(status.header.tip()),
         }

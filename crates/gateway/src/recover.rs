@@ -15,7 +15,7 @@ pub(crate) mod earlier;
 mod lists;
 pub(crate) mod strays;
 
-use super::{Gateway, accept::Post};
+use super::{Gateway, accept::Post, grafts::if_known};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Code, Draft, Error, RunError, blocking, wire::ChainInfo};
 use lattice_protocol::{SignedHeader, Tip};
@@ -122,6 +122,12 @@ impl Gateway {
             Err(error) if error.is_lasting() => return Ok(None),
             bundle => bundle?,
         };
+        // Holders list a lapsed block too, and a run would find it valid.
+        if stored_as.is_none()
+            && if_known(self.client.block(header.id()).await)?.is_some_and(|it| it.stage.is_dead())
+        {
+            return flawed();
+        }
         let rules = self.client.rules(&self.chain, header.number, header.rules).await?;
         let (client, input, own) = (self.client.clone(), bundle.clone(), header.clone());
         match blocking(move || client.run_block(&rules, &own, input)).await {

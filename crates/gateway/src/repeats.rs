@@ -4,7 +4,7 @@
 //! by a gateway that can see that parent's children. Any other says that it is in doubt.
 
 use crate::{Gateway, Ledger, accept::Post};
-use lattice_client::blocking;
+use lattice_client::{blocking, has_body};
 use lattice_http::{Code, Problem, wire::BlockStatus};
 use lattice_protocol::{BlockId, Header};
 use std::time::Instant;
@@ -89,6 +89,21 @@ impl Gateway {
         self.confirm(arrived).await.map(|()| true)
     }
 
+    /// The gateway's own block that `post` repeats, if `child` has become final in its stead.
+    pub(super) async fn ended_twin(&self, child: &BlockStatus, post: Post) -> Option<BlockId> {
+        let mut own = self.ledger.borrow().own_at(child.number);
+        own.retain(|it| {
+            it.mail != child.header.mail && post.head.is_none_or(|head| head == child.head)
+        });
+        own.first().filter(|_| post.parent == Some(child.parent))?;
+        let validator_set = self.client.validator_set().clone();
+        let own =
+            blocking(move || own.into_iter().find(|it| post.repeats(&validator_set, it))).await?;
+        let status = self.ledger.borrow().status(own.id())?;
+        let twin = self.final_twin(&status).await.ok()??;
+        (twin.ruling.block == child.id).then_some(status.id)
+    }
+
     /// The answer to a post that is turned away before its bundle is looked at.
     pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
         let ledger = self.ledger.borrow();
@@ -114,7 +129,7 @@ impl Gateway {
         let validator_set = self.client.validator_set().clone();
         let compare = move |child: Header| {
             let is_same = post.repeats(&validator_set, &child) || post.stands_for(&child);
-            (is_same || post.has_contents_of(&validator_set, &child)).then_some((child, is_same))
+            (is_same || has_body(&validator_set, &child, &post.bundle)).then_some((child, is_same))
         };
         let child = match blocking(move || children.into_iter().find_map(compare)).await {
             Some((child, true)) => child,

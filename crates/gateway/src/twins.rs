@@ -10,7 +10,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Header, Proof};
+use lattice_protocol::{BlockId, Header, Proof, Tip};
 use std::time::Duration;
 
 const TWIN_TIME: Duration = Duration::from_secs(2);
@@ -37,10 +37,13 @@ fn may_have_a_twin(block: BlockId) -> Problem {
 
 impl Gateway {
     /// Why nothing is built on `parent`, which the chain has passed under another id.
-    pub(super) async fn unless_a_twin(&self, parent: BlockId) -> Problem {
-        match self.fate(parent).await {
+    pub(super) async fn unless_a_twin(&self, parent: Tip) -> Problem {
+        match self.fate(parent.id).await {
+            Ok(Some(Fate::Twin(number))) if number == parent.number => {
+                Code::Unavailable.because("the parent has just become final under another id")
+            }
             Ok(Some(Fate::Lost)) => leads_elsewhere(),
-            Ok(_) => may_have_a_twin(parent),
+            Ok(_) => may_have_a_twin(parent.id),
             Err(problem) => problem,
         }
     }
@@ -133,7 +136,9 @@ impl Gateway {
         match parent {
             Some(parent) if parent.stage.is_dead() => return Ok(false),
             // With another number of validators, each step would fetch a bundle.
-            Some(parent) if own.chunk_root == winner.chunk_root || winner.has_body_of(own) => {
+            Some(parent)
+                if own.chunk_root == winner.chunk_root || own.mail.is_some() || !has_its_start =>
+            {
                 if let Some(proof) = unless_expired(self.due_proof(parent.number).await)? {
                     return Box::pin(self.is_final_as(&parent.header, &proof)).await;
                 }

@@ -33,7 +33,10 @@ impl Wishes {
     /// Whether the block of `header` has all that was asked of `bundle`, by each who was given it.
     pub fn are_met(&self, bundle: &Bytes, header: &Header) -> bool {
         let Some(mail) = &header.mail else { return false };
-        let Ok(Opened { body, mailbox, .. }) = Opened::new(bundle) else { return false };
+        let Ok(Opened { body, mailbox, .. }) = Opened::new(bundle) else {
+            // Rules without mail have prepared it.
+            return Mail::hash_of(bundle) == mail.body;
+        };
         let has_its_time = mailbox.time_ms == mail.time_ms;
         let has_its_rows = Mailbox { time_ms: mail.time_ms, ..mailbox }.root() == mail.mailbox;
         let is_met = |wish: &Wish| (has_its_time || !wish.time) && (has_its_rows || !wish.take);

@@ -147,14 +147,6 @@ impl Header {
         self.mail.as_ref().map(|mail| mail.mailbox)
     }
 
-    /// Whether one may be the other, prepared again. Their parents may be twins.
-    pub fn has_body_of(&self, other: &Self) -> bool {
-        let place = |it: &Self| Some((it.number, it.mail.as_ref()?.body));
-        // Their parents may be twins that have taken other messages.
-        let may_start_alike = self.parent != other.parent || self.parent_head == other.parent_head;
-        self.mail.is_some() && may_start_alike && place(self) == place(other)
-    }
-
     pub fn tip(&self) -> Tip {
         Tip { number: self.number, id: self.id(), head: self.head }
     }

@@ -6,10 +6,12 @@ mod news;
 pub use mail::{Inbox, Peer};
 pub use news::News;
 
-use std::time::Duration;
+use std::{fs, io, path::Path, time::Duration};
 
 use lattice_protocol::BlockId;
-use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
+use reqwest::{
+    Certificate, Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER,
+};
 use serde::Deserialize;
 
 use crate::{Error, Receipt};
@@ -59,6 +61,21 @@ impl Gateway {
     pub fn new(url: &str, chain: &str, token: Option<String>) -> Self {
         let url = url.trim_end_matches('/').into();
         Self { http: Client::new(), url, chain: chain.into(), token }
+    }
+
+    /// Believes the authorities in this PEM file beside the system's.
+    ///
+    /// # Errors
+    /// If the file cannot be read, or has no certificate.
+    pub fn trusting(self, path: &Path) -> Result<Self, Error> {
+        let read = || {
+            let all =
+                Certificate::from_pem_bundle(&fs::read(path)?).ok().filter(|it| !it.is_empty());
+            let all = all.ok_or_else(|| io::Error::other("expected certificates in PEM"))?;
+            Client::builder().tls_certs_merge(all).build().map_err(io::Error::other)
+        };
+        let http = read().map_err(|cause| Error::File { path: path.into(), cause })?;
+        Ok(Self { http, ..self })
     }
 
     /// The chain's newest final block.

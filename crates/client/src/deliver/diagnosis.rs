@@ -32,7 +32,7 @@ impl Client {
     pub(super) async fn diagnosis(&self, draft: &Draft, with_parent: bool) -> Option<Ending> {
         let header = &draft.header.body;
         match self.polling().final_block(&header.chain, header.number).await {
-            Ok(proof) => return against_final(header, proof),
+            Ok(proof) => return self.end_by_final(header, proof).await,
             // This claims nothing, but it takes `faulty + 1`, or liars could stop the work.
             Err(error) if matches!(error.code(), Some(Code::Expired | Code::UnknownChain)) => {
                 return Some(Err(Undelivered::Undetermined(error.to_string())));
@@ -43,6 +43,20 @@ impl Client {
             return Some(Err(why));
         }
         self.by_terms(draft).await.map(Err)
+    }
+
+    /// The end of `header`, if it has one, given the verified proof of its chain's final block with its
+    /// number or with its parent's. That block's bundle is fetched if it may be a twin.
+    pub async fn end_by_final(
+        &self,
+        header: &Header,
+        proof: Proof,
+    ) -> Option<Result<Proof, Undelivered>> {
+        let end = against_final(header, proof.clone())?;
+        let has_lost = matches!(end, Err(Undelivered::Undetermined(_)))
+            && proof.header.number == header.number
+            && Box::pin(self.is_twin(header, &proof)).await == Ok(false);
+        Some(if has_lost { Err(lost_to(&proof.header, header)) } else { end })
     }
 
     async fn by_parent(&self, header: &Header) -> Option<Undelivered> {
@@ -147,33 +161,40 @@ pub(super) fn by_proof(proof: Proof) -> Ending {
     }
 }
 
-/// The end of `header`, if it has one, given the verified proof of its chain's final block with its
-/// number or with its parent's.
-pub fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Undelivered>> {
+fn lost_to(winner: &Header, header: &Header) -> Undelivered {
+    if (winner.number, winner.parent) == (header.number, header.parent) {
+        Undelivered::Refused(format!("it lost to its sibling {}", winner.id()))
+    } else {
+        Undelivered::Orphaned
+    }
+}
+
+/// [`Client::end_by_final`], as far as headers tell.
+fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Undelivered>> {
     let (winner, id) = (&proof.header, proof.ruling.block);
     let may_be_its_parents_twin =
         winner.number < header.number && winner.head == header.parent_head;
+    let has_its_body = crate::twins::have_one_body(header, winner, !proof.links.is_empty());
     let why = if winner == header {
         return Some(Ok(proof));
     } else if header.extends(&winner.tip()) {
         return None;
-    } else if crate::twins::are_same(winner, header) {
+    } else if has_its_body == Some(true) {
         // A refusal would have its producer send the contents again.
         Undelivered::Undetermined(format!(
-            "the same bundle is final as {id}, with other rules, time or parts"
+            "the same body is final as {id}, with other rules, time, parts or messages"
         ))
-    } else if winner.has_body_of(header) {
-        Undelivered::Undetermined(format!("the same body is final as {id}, with another envelope"))
-    } else if !proof.links.is_empty() && crate::twins::are_alike(winner, header) {
-        Undelivered::Undetermined(format!("the final block {id} may be its twin of a later epoch"))
+    } else if has_its_body.is_none() {
+        Undelivered::Undetermined(format!("the final block {id} may be its twin"))
     } else if !proof.links.is_empty() && may_be_its_parents_twin {
         Undelivered::Undetermined(format!("the final block {id} may be its parent's twin"))
-    } else if id == header.parent {
+    } else if id != header.parent {
+        lost_to(winner, header)
+    } else if proof.links.is_empty() {
         Undelivered::Refused("it does not start from its parent's head".into())
-    } else if (winner.number, winner.parent) == (header.number, header.parent) {
-        Undelivered::Refused(format!("it lost to its sibling {id}"))
     } else {
-        Undelivered::Orphaned
+        // It may have crossed onto a twin that had other rules.
+        Undelivered::RefusedByTerms("its parent is final with another head".into())
     };
     Some(Err(why))
 }
@@ -190,6 +211,9 @@ fn a_block_is_not_refused_for_being_final_with_another_stated_time() {
     let (rules, head) = (restated.chunk_root, lattice_protocol::Head::ZERO);
     let upgraded = Header { rules, head, ..proof.header.clone() };
     let other_bundle = Header { chunk_root: restated.rules, ..upgraded.clone() };
+    // Bug 1825.
+    let parted = Header { parts: 2.try_into().unwrap(), head, ..proof.header.clone() };
+    assert!(matches!(end(parted), Undelivered::Undetermined(_)));
     assert!(matches!(end(upgraded), Undelivered::Undetermined(_)));
     assert!(matches!(end(other_bundle), Undelivered::Refused(_)));
     assert!(matches!(end(restated), Undelivered::Undetermined(_)));

@@ -11,7 +11,6 @@ mod room;
 #[cfg(test)]
 mod tests;
 
-pub use diagnosis::against_final;
 pub(crate) use lineage::Lineage;
 
 use crate::{Client, Draft};

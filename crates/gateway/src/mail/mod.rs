@@ -16,7 +16,6 @@ mod trays;
 mod unproven;
 
 pub(super) use merge::{is_own_mail, merge_letters};
-pub(super) use posts::has_body_of;
 pub(super) use store::OFFERED;
 
 use super::{DiskError, Gateway, accept::DOUBT_TIME, ledger::Ledger};

@@ -7,13 +7,7 @@ use bytes::Bytes;
 use lattice_client::{Runner, Work, blocking};
 use lattice_http::{Code, Problem, wire::ChainInfo};
 use lattice_mail::{Envelope, Flaw, Opened};
-use lattice_protocol::{Digest, Header, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
-
-/// Whether `bundle` is the block of `header`, prepared again.
-pub(crate) fn has_body_of(header: &Header, bundle: &Bytes) -> bool {
-    let Some(body) = header.mail.as_ref().map(|mail| mail.body) else { return false };
-    Opened::new(bundle).is_ok_and(|opened| Mail::hash_of(&opened.body) == body)
-}
+use lattice_protocol::{Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
 
 impl Gateway {
     /// The mail of a posted bundle, if it has any. A chain without mail may begin its bundles in any way.

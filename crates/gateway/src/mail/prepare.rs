@@ -9,16 +9,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use lattice_client::{Preparation, Prepared, Runner, blocking, describes};
+use lattice_client::{Preparation, Prepared, Runner, blocking};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::{BlockStatus, ChainInfo},
 };
 use lattice_mail::{Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
-use lattice_protocol::{
-    BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, Mail, Tip, ValidatorSet,
-};
+use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use utoipa::IntoParams;
@@ -131,13 +129,10 @@ impl Gateway {
         {
             answer = attempt().await;
         }
-        let own = body.clone();
-        let is_it = move |set: &ValidatorSet, header: &Header| match &header.mail {
-            Some(mail) => mail.body == Mail::hash_of(&own),
-            None => describes(set, header, &own),
-        };
         match answer {
-            Err(refusal) if self.finds_stored(&refusal, parent, is_it).await? => attempt().await,
+            Err(refusal) if self.finds_stored(&refusal, parent, body.clone()).await? => {
+                attempt().await
+            }
             answer => answer,
         }
     }
@@ -175,7 +170,7 @@ impl Gateway {
                 .because(format!("the chain's block {number} is another: {id}, now {stage}")));
         }
         if child.parent != parent.id {
-            return Err(self.unless_a_twin(parent.id).await);
+            return Err(self.unless_a_twin(parent).await);
         }
         let bundle = self.bundle(child.id, caller).await?;
         let made =

@@ -12,12 +12,13 @@ use crate::{
     carry::own_end,
     twins::{Fate, behind_a_twin},
 };
-use lattice_client::{Undelivered, against_final, blocking};
+use bytes::Bytes;
+use lattice_client::{Undelivered, blocking, has_body};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, Header, SignedHeader, ValidatorSet};
+use lattice_protocol::{BlockId, SignedHeader};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -82,9 +83,12 @@ impl Gateway {
         let header = &status.header;
         if self.ledger.borrow().has_passed(header) {
             let number = header.number.min(self.ledger.borrow().final_number());
-            let proof = self.due_proof(number).await.ok();
+            let Ok(proof) = self.due_proof(number).await else { return Ok(status) };
+            let turn = self.fetches.acquire().await;
+            let end = self.questions.client.end_by_final(header, proof).await;
+            drop(turn);
             let is_first_epoch = self.client.validator_set().epoch() == 1;
-            let why = match proof.and_then(|proof| against_final(header, proof)) {
+            let why = match end {
                 None => return Ok(status),
                 Some(Ok(proof)) => return Ok(BlockStatus::ruled(&proof)),
                 Some(Err(why @ Undelivered::Refused(_))) => why,
@@ -134,7 +138,7 @@ impl Gateway {
         &self,
         refusal: &Problem,
         parent: Option<BlockId>,
-        is_it: impl Fn(&ValidatorSet, &Header) -> bool + Send + 'static,
+        bundle: Bytes,
     ) -> Result<bool, Problem> {
         if !matches!(refusal.code, Code::TooLarge | Code::InvalidBlock | Code::TooSlow) {
             return Ok(false);
@@ -156,7 +160,7 @@ impl Gateway {
         let mut children = self.ledger.borrow().children_among(&listed);
         children.retain(|it| self.ledger.borrow().is_new(it.body.id()));
         let validator_set = self.client.validator_set().clone();
-        let is_same = move |it: &SignedHeader| is_it(&validator_set, &it.body);
+        let is_same = move |it: &SignedHeader| has_body(&validator_set, &it.body, &bundle);
         let found = blocking(move || children.into_iter().find(is_same)).await;
         Ok(found.map(|header| self.change(|ledger| ledger.held.push(header))).is_some())
     }

@@ -9,7 +9,7 @@ use lattice_client::{
     Code, Draft, Runner,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{Head, Seed, SignedHeader, SigningKey, Tip};
+use lattice_protocol::{Entry, Head, Seed, SignedHeader, SigningKey, Tip};
 use lattice_relay::testing::{chain, rules};
 use std::{
     sync::OnceLock,
@@ -97,6 +97,26 @@ async fn a_held_parent_that_is_invalid_is_called_wrong() {
         }
         assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
     }
+}
+
+/// Bug 1829.
+#[tokio::test]
+async fn a_held_block_that_has_lapsed_leaves_its_parent_free() {
+    let validators = Validators::start(4).await;
+    let slow = draft(&validators, validators.chain.lock().included, 8);
+    let mut net = validators.net();
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(slow.header.body.clone())))]);
+    let ruled = net.lapse(0);
+    let (proof, usual) = (net.proof(&ruled, 0), holding(vec![slow], 0, None));
+    validators.script(move |at, path| match path {
+        ["blocks", _, "ruling"] => Some(Json(&proof).into_response()),
+        ["blocks", _] => Some(Json(BlockStatus::ruled(&proof)).into_response()),
+        _ => usual(at, path),
+    });
+    let (status, body) =
+        validators.gateway().await.patiently(&format!("parent={ZEROS}"), "light").await;
+    assert_eq!(status, 200, "{body}");
 }
 
 /// Nobody lies. The network stalls as the rebuild begins, and stays so for 35 s.
