@@ -10,10 +10,9 @@ from typing import Any, Callable
 
 from acts import bring_back, each
 from gateway_cases import stage, update
-from kept_mail_cases import begin, wait_until_gone
+from kept_mail_cases import begin, change_validators, wait_until_gone
 from letter_cases import queue
 from net import Net, Server, at_once
-from order_cases import padded
 from postman import POSTMAN, ZERO, Chain, sending, until
 
 CONTROL = "--control" in sys.argv
@@ -132,18 +131,28 @@ def twins_with_other_heads(net: Net) -> bool:
     begin(net, 86400)
 
     def change() -> None:
-        change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
         update(net, "upgrade", "shop", net.module(2), "--key", "owner.key", "--from", 2)
+        change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
 
     return fail_over(net, slow_shop(net, net.module(1)), change)
 
 
 def twins_in_a_later_epoch(net: Net) -> bool:
-    """The same, with twins that leave the same heads, in a network that has changed its validators (bug 1828)."""
+    """Blocks behind a twin are dropped, also in a network that has changed its validators (P40; bug 1828)."""
     begin(net, 86400)
-    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
-    first, second = (padded(net, f"{size}.wat", size) for size in (1, 2))
-    return fail_over(net, slow_shop(net, first), lambda: update(net, "upgrade", "shop", second, "--key", "owner.key"))
+    net.register("a", "--burst", 1, interval_ms=3_600_000)
+    validators = list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    first, standby, old = net.gateway("a"), standby_of(net, "a"), [ZERO]
+    for query in "wait=final", "", "", "":
+        add_block(net, first, old, query)
+    each(Server.kill, [first, *validators])
+    bring_back(validators)
+    update(net, "limits", "a", "--key", "registrar.key", "--interval-ms", 500)
+    add_block(net, standby, old[:2], "wait=final&cpu_ms=90")
+    bring_back([first])
+    until("its queue has ended", lambda: not list(first.data.glob("**/queue/*")))
+    print("the old ids are called", stages := [stage(net, first, block) for block in old[2:]])
+    return stages == ["final", "dropped", "dropped"] and post(net, first, old[3], 4)["got"]["code"] == "dropped"
 
 
 def twins_in_a_race(net: Net) -> bool:
@@ -201,12 +210,12 @@ def payments_over_https(net: Net) -> bool:
     run(f"openssl req -x509 {key} -subj /CN=ca -keyout ca.key -out ca.pem")
     run(f"openssl req {key} -subj /CN=api -keyout tls.key -out tls.csr")
     run("openssl x509 -req -in tls.csr -CA ca.pem -CAkey ca.key -CAcreateserial -extfile names -out tls.pem")
-    run(f"{pay} keygen alice.key"), run(f"{pay} rules pay.wasm")
+    run(f"{pay} keygen alice.key"), run(f"{pay} keygen bob.key"), run(f"{pay} rules pay.wasm")
     net.register("payments", "--first-head", run(f"{pay} init --fund alice.key=100").split()[0], module="pay.wasm")
     (gateway := net.gateway("payments")).kill()
     gateway.command += ["--tls-certificate", str(net.folder / "tls.pem"), "--tls-key", str(net.folder / "tls.key")]
     gateway.start()
-    transfer = f"{pay} transfer --from alice.key --to alice.key --amount 5 --gateway https://{net.host}:{gateway.port}"
+    transfer = f"{pay} transfer --from alice.key --to bob.key --amount 5 --gateway https://{net.host}:{gateway.port}"
     until("its authority is unknown", lambda: "UnknownIssuer" in run(transfer))
     assert "expected certificates" in run(transfer, LATTICE_CA_FILE="names")
     return "is final" in run(transfer, LATTICE_CA_FILE="ca.pem")
