@@ -9,7 +9,9 @@ use lattice_client::{
     Code, Draft, Runner,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{Entry, Head, Seed, SignedHeader, SigningKey, Tip};
+use lattice_protocol::{
+    Entry, Head, PlaceWitness, Seed, SignedHeader, SigningKey, StageProof, Tip,
+};
 use lattice_relay::testing::{chain, rules};
 use std::{
     sync::OnceLock,
@@ -108,10 +110,12 @@ async fn a_held_block_that_has_lapsed_leaves_its_parent_free() {
     net.step(&net.commitments_due());
     net.step(&[Entry::Candidate(Box::new(net.candidate(slow.header.body.clone())))]);
     let ruled = net.lapse(0);
-    let (proof, usual) = (net.proof(&ruled, 0), holding(vec![slow], 0, None));
+    let witness = PlaceWitness::Ruling(Box::new(net.proof(&ruled, 0)));
+    let proof =
+        StageProof { header: slow.header.body.clone(), place: ruled.ruled[0].place(), witness };
+    let usual = holding(vec![slow], 0, None);
     validators.script(move |at, path| match path {
-        ["blocks", _, "ruling"] => Some(Json(&proof).into_response()),
-        ["blocks", _] => Some(Json(BlockStatus::ruled(&proof)).into_response()),
+        ["blocks", _, "stage"] => Some(Json(&proof).into_response()),
         _ => usual(at, path),
     });
     let (status, body) =
