@@ -111,7 +111,8 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     said = [shop.insist(f"/v1/blocks/{block}").json() for block in old]
     print("the old ids are called", stages := [it["stage"] for it in said])
     assert stages == ["final"] * 5 + ["dropped"] and [it["id"] for it in said[:5]] == new
-    return all(shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == queue(shop, old[at], bodies[at]) == new[at + 1] for at in range(4))
+    repeats = [shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] for at in range(4)]
+    return repeats == [queue(shop, old[at], bodies[at]) for at in range(4)] == new[1:]
 
 
 def twins_with_other_messages(net: Net) -> bool:
@@ -179,7 +180,8 @@ def twins_in_a_race(net: Net) -> bool:
         return got.get("stage") == "final" and got["id"]
 
     for _ in range(60):
-        bundles = [b"\0\0" + net.rng.randbytes(size) for size in (200_000, net.rng.choice([300, 1 << 20, 4 << 20]), 300)]
+        sizes = 200_000, net.rng.choice([300, 1 << 20, 4 << 20]), 300
+        bundles = [b"\0\0" + net.rng.randbytes(size) for size in sizes]
         if 409 in at_once(race, gateways):
             return False
         for bundle in bundles:
@@ -190,7 +192,8 @@ def twins_in_a_race(net: Net) -> bool:
 def twins_with_envelopes(net: Net) -> bool:
     """The same, after the upgrade that turns messages on (bug 1822)."""
     begin(net, 86400)
-    return fail_over(net, slow_shop(net, net.module(1)), lambda: update(net, "upgrade", "shop", POSTMAN, "--key", "owner.key"))
+    shop = slow_shop(net, net.module(1))
+    return fail_over(net, shop, lambda: update(net, "upgrade", "shop", POSTMAN, "--key", "owner.key"))
 
 
 def slow_shop(net: Net, module: str) -> Chain:
@@ -202,7 +205,8 @@ def payments_over_https(net: Net) -> bool:
     begin(net, 86400)
 
     def run(line: str, **env: str) -> str:
-        done = subprocess.run(line.split(), cwd=net.folder, capture_output=True, text=True, timeout=90, env=os.environ | env)
+        env = {**os.environ, **env}
+        done = subprocess.run(line.split(), cwd=net.folder, capture_output=True, text=True, timeout=90, env=env)
         return done.stdout + done.stderr
 
     key, pay = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes", f"{net.program}-payments"

@@ -16,9 +16,11 @@ CONTROL = "--control" in sys.argv
 def post(net: Net, gateway: Server, data: bytes, query: str) -> dict[str, Any]:
     deadline = net.now() + 60
     path = f"/v1/chains/a/blocks?{query}"
-    while (not (answer := net.ask(gateway, path, b"\0\0" + data))["status"] or answer["retry_after"]) and net.now() < deadline:
+    while True:
+        answer = net.ask(gateway, path, b"\0\0" + data)
+        if (answer["status"] and not answer["retry_after"]) or net.now() >= deadline:
+            return dict(answer["got"] or {})
         sleep(0.3)
-    return dict(answer["got"] or {})
 
 
 def post_line(net: Net, gateway: Server, parent: str, bundles: list[bytes]) -> list[str]:

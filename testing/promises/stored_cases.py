@@ -81,7 +81,7 @@ def long_gap_across_a_change(net: Net) -> bool:
 
 
 def silent_earlier_epoch(net: Net) -> bool:
-    """No timer ends a new disk's wait for the last epoch's lists. An operator does, and a whole disk has none (bug 1627)."""
+    """Only an operator cuts short a new disk's wait for the last epoch. A whole disk waits little (bug 1627)."""
     gateway, first = slow_chain(net)
     [block] = post_line(net, gateway, first, [b"payment"])
     assert net.until_stored(gateway, block)
@@ -171,6 +171,7 @@ def joined_under_a_new_key(net: Net) -> bool:
 
 
 CASES = (
-    *(stored_before_a_change, slow_earlier_epoch, long_gap_across_a_change, silent_earlier_epoch, gaps_across_a_change, ended_before_a_change),
+    *(stored_before_a_change, slow_earlier_epoch, long_gap_across_a_change, silent_earlier_epoch),
+    *(gaps_across_a_change, ended_before_a_change),
     *(stored_under_a_new_key, joined_under_a_new_key),
 )

@@ -2,7 +2,7 @@
 
 use super::{
     Disk, DiskError, Gateway,
-    crossing::as_asked,
+    crossing::{Twins, as_asked},
     ledger::{Ledger, disk_fails, terms_are_old},
     parents::{doubt, leads_elsewhere},
     repeats::in_doubt,
@@ -213,9 +213,12 @@ impl Gateway {
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");
         let status = BlockStatus::new(&draft.header.body, Stage::Received);
-        let original =
-            self.epoch.originals.lock().get(&draft.id()).copied().filter(|old| *old != draft.id());
-        let twins = original.map(|old| self.epoch.twins_after(&[(old, draft.id())].into()));
+        let id = draft.id();
+        let original = self.epoch.originals.lock().get(&id).copied().filter(|old| *old != id);
+        // With its first number of validators, a block that is posted again gets its first id back.
+        let revived = (self.twin_of(id) != id).then_some(id);
+        let pairs = Twins::from_iter(original.into_iter().chain(revived).map(|old| (old, id)));
+        let twins = (!pairs.is_empty()).then(|| self.epoch.twins_after(&pairs));
         if let Some(twins) = twins.clone() {
             // Without it, a restart knows the old id only once the twin is final.
             _ = self.on_disk(move |disk| disk.record_twins(&twins)).await;

@@ -88,6 +88,19 @@ async fn a_queue_crosses_onto_the_tips_twin_although_earlier_proofs_have_expired
     }
 }
 
+/// Bug 1925. Its twin of an epoch between has ended.
+#[tokio::test]
+async fn a_block_that_gets_its_first_id_back_is_known_by_it() {
+    let (validators, _earlier, _archive, own) = three_blocks().await;
+    let (disk, id) = (tempfile::tempdir().unwrap(), own[0].ruling.block.to_string());
+    std::fs::write(disk.path().join("twins.json"), json!({ &id: "1".repeat(64) }).to_string())
+        .unwrap();
+    let gateway = validators.gateway_on(disk, None).await;
+    assert_eq!(gateway.patiently("", "a").await.1["id"], id);
+    assert_eq!(gateway.get(&format!("/v1/blocks/{id}?hint=true")).await.1["stage"], "received");
+    assert_eq!(gateway.patiently(&format!("parent={id}"), "b").await.1["parent"], id);
+}
+
 /// Bug 1165.
 #[tokio::test]
 async fn the_same_body_in_another_envelope_is_a_twin() {
