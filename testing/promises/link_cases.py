@@ -34,7 +34,7 @@ def sluggish(net: Net, query: str = "") -> bool:
 
 
 def sluggish_without_looks(net: Net) -> bool:
-    """The same, but the chain with a block each second posts without waiting for a quorum, which is 2 s away (bug 1790)."""
+    """The same, but the quick chain posts without waiting for a quorum, which is 2 s away (bug 1790)."""
     return sluggish(net, "&current=false")
 
 

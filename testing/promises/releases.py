@@ -12,7 +12,7 @@ BUILD = """mkdir -p "$2" && git archive "$1" | tar -x -C "$2" && cd "$2" &&
 
 
 def programs(version: int) -> Path:
-    """They are built from their commit, unless $LATTICE_RELEASE_1 or $LATTICE_RELEASE_2 names a folder that has them."""
+    """They are built from their commit, unless $LATTICE_RELEASE_1 or $LATTICE_RELEASE_2 names their folder."""
     if given := os.environ.get(f"LATTICE_RELEASE_{version}"):
         return Path(given).resolve()
     source = ROOT / "target/tmp" / COMMITS[version]
