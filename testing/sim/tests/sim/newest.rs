@@ -27,9 +27,9 @@ fn a_change_from_version_2_keeps_every_promise_in_a_storm() {
 }
 
 #[test]
-#[ignore = "slow"]
-fn hostile_owners_delay_no_other_chain() {
-    let text = include_str!("../../../../scenarios/every-owner-attack.toml");
+#[ignore = "long"]
+fn a_scenario_with_cheats_keeps_its_limits() {
+    let text = include_str!("../../../../scenarios/attacks/cheats.toml");
     let script = Script::parse(text).unwrap();
     let mut plan = script.plan(100, 3).unwrap();
     plan.setup.version = GENESIS.version;
