@@ -1,12 +1,14 @@
 """Cases on the files that validators copy over HTTP and keep for good. cases.py runs them."""
 
 from time import sleep
+from typing import Any
 
+import changes
 from acts import bring_back, each
-from host_cases import wait_until_ready
+from host_cases import has_retired, wait_until_ready
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
-from net import Net, Server
-from postman import Chain, until
+from net import HERE, Net, Server
+from postman import Chain, sending, until
 
 
 def missing(server: Server) -> int:
@@ -103,4 +105,66 @@ def restarted_new_disk(net: Net) -> bool:
     return len(mailboxes(validator)) == 1
 
 
-CASES = (removed_heirlooms, removed_mailboxes, unread_heirlooms, heirlooms_of_a_silent_epoch, restarted_new_disk)
+def closing_of(validator: Server) -> Any:
+    return (validator.net.ask(validator, "/v1/change?hint=true&brief=true")["got"] or {}).get("phase", {}).get("closed")
+
+
+def stop_at_the_closing(net: Net, members: list[int], leavers: list[Server]) -> list[Server]:
+    """Gives the new validators."""
+    new = list(changes.successor(net, dict(enumerate(net.v)), members, 2).values())
+    net.v += new
+    each(Server.start, new)
+    deadline = net.now() + 200
+    while not closing_of(net.v[0]):
+        assert net.now() < deadline, "the epoch has not closed"
+        sleep(0.02)
+    each(Server.kill, leavers)
+    for server in new:
+        [server.data] = server.home.glob("data*")
+    return new
+
+
+def mailbox_while_a_chain_is_away(net: Net) -> bool:
+    """A chain's mailbox is kept although another chain has not arrived from the last epoch (bug 1802)."""
+    net.retention_s = 20
+    net.found(pace_ms=700)
+    bank, busy = Chain(net, "bank", ""), Chain(net, "busy", "", module=str(HERE / "timed.wat"))
+    Chain(net, "shop", "")
+    bank.make(b"")
+
+    def post() -> None:
+        while busy.gateway.process:
+            busy.call("/blocks?current=false", bytes(2) + net.rng.randbytes(8))
+            sleep(0.15)
+
+    net.thread(post)
+    busy.insist("/final/3?wait_ms=60000")
+    new = stop_at_the_closing(net, [0, 1, 2, 3], net.v[4:])
+    busy.gateway.kill()
+    block = bank.make(sending([("shop", b"payment")]))
+    path = f"/v1/blocks/{block['id']}/bundle?alone=true"
+    until("its bundle has expired", lambda: all(net.ask(it, path)["status"] == 410 for it in new), 200)
+    assert net.ask(new[0], "/v1/change?hint=true")["got"]["arrivals"]["away"] == ["busy"], "no block was pending"
+    return all(net.ask(it, f"/v1/mailboxes/{block['header']['mail']['mailbox']}")["status"] == 200 for it in new)
+
+
+def no_receipt(net: Net) -> bool:
+    """An epoch that is down from its closing until its data has had its life retires all the same (bug 1803)."""
+    net.n, net.retention_s = 4, 20
+    net.found(pace_ms=500)
+    net.register("idle")
+    old = list(net.v)
+    new = stop_at_the_closing(net, [0, 1, 4, 5], old[2:])
+    until("its time is over", lambda: all(net.ask(it, "/v1/change/earlier")["got"] is None for it in new), 200)
+    sleep(20)
+    each(Server.kill, old)  # A receipt that waits in a pool would still land.
+    each(Server.start, old)
+    until("it answers", lambda: closing_of(old[0]))
+    assert closing_of(old[0])["receipt_age_ms"] is None, "the receipt came first"
+    return bool(until("it has retired", lambda: all(map(has_retired, old)), 240))
+
+
+CASES = (
+    *(removed_heirlooms, removed_mailboxes, unread_heirlooms, heirlooms_of_a_silent_epoch, restarted_new_disk),
+    *(mailbox_while_a_chain_is_away, no_receipt),
+)

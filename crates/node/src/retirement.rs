@@ -117,7 +117,8 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
     wait_until_copied(validator, data, is_due).await;
     let with_the_others = async {
         loop {
-            if is_due()
+            // The receipt may never have come.
+            if (is_due() || is_discharged(validator, data).await)
                 && let Some(json) = Heirlooms::bequest(validator, data).await
             {
                 sleep(linger(validator)).await;

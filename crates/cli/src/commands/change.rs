@@ -182,6 +182,16 @@ impl Accept {
         }
 
         let identity = Identity::new(new, secrets::read(&old_config.keys)?)?;
+        if let Ok(written) = Config::load_with(&self.home.join("config.toml"), |_| None) {
+            let is_its_data =
+                |it: &PathBuf| it.canonicalize().ok() == written.data.canonicalize().ok();
+            ensure!(
+                self.sockets.agree_with(&written)? && self.data.as_ref().is_none_or(is_its_data),
+                "{}/config.toml has another `listen`, `api`, `data` or `[tls]` than you gave; change \
+                 it there, and move the data directory if need be, but never delete that",
+                self.home.display()
+            );
+        }
         let config = Config {
             keys: std::path::absolute(&old_config.keys)?,
             checkers: old_config.checkers,

@@ -139,6 +139,9 @@ fn accept(site: &Site) -> Vec<Running> {
     site.refuses(&acceptance("rival", "new/rival", 0), "never accepts another");
     site.run(&acceptance("change", "new/again", 0));
     assert!(site.tree("new/again/data").is_empty(), "a key is founded only once");
+    for other in ["--api 127.0.0.1:9", "--data elsewhere"] {
+        site.refuses(&acceptance("change", &format!("new/again {other}"), 0), "than you gave");
+    }
     start_successor(site, SIZE)
 }
 

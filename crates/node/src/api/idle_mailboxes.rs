@@ -32,7 +32,7 @@ pub(crate) const FOLDER: &str = "mailboxes";
 const PAUSE: Duration = Duration::from_millis(500);
 /// A tip is idle after this share of the retention. Files are checked, and lost ones sought, as often.
 const IDLE_SHARE: u64 = 48;
-/// A start cannot tell a tip's age. By this time busy chains have a newer one.
+/// Neither a start nor an arrival tells a tip's age. By this time busy chains have a newer one.
 const AFTER_A_START: Duration = Duration::from_secs(8);
 const AT_ONCE: usize = 4;
 
@@ -104,10 +104,13 @@ impl IdleMailboxes {
     }
 
     fn count(&self, state: &RelayState, these: &[Standing]) -> u64 {
-        match &*self.entries.lock() {
-            Some(all) => all.values().filter(|it| these.contains(&it.standing)).count() as u64,
-            None => self.folder.as_ref().map_or(0, |_| tips(state).len() as u64),
-        }
+        let entries = self.entries.lock();
+        let counts = |(root, tip): &(Digest, Tip)| match entries.as_ref().map(|all| all.get(root)) {
+            Some(Some(entry)) => these.contains(&entry.standing),
+            Some(None) => tip.is_inherited,
+            None => self.folder.is_some(),
+        };
+        tips(state).into_iter().filter(counts).count() as u64
     }
 
     /// Whether this validator expects to get it.
@@ -140,16 +143,17 @@ impl IdleMailboxes {
     /// Gives the roots that are due, and whether some file may no longer be needed.
     fn follow(&self, tips: &BTreeMap<Digest, Tip>, idle: Duration) -> (Vec<Digest>, bool) {
         let mut entries = self.entries.lock();
-        let mut has_spent = entries.is_none();
-        let (standing, wait) = match *entries {
-            None => (Standing::Missing, idle.min(AFTER_A_START)),
-            Some(_) => (Standing::Young, idle),
-        };
+        let is_first = entries.is_none();
+        let mut has_spent = is_first;
         let entries = entries.get_or_insert_default();
         for (_, old) in entries.extract_if(.., |root, _| !tips.contains_key(root)) {
             has_spent |= old.standing != Standing::Young;
         }
-        for root in tips.keys() {
+        for (root, tip) in tips {
+            let (standing, wait) = match is_first || tip.is_inherited {
+                true => (Standing::Missing, idle.min(AFTER_A_START)),
+                false => (Standing::Young, idle),
+            };
             entries.entry(*root).or_insert_with(|| Entry::new(standing, wait));
         }
         let due = entries.iter().filter(|(_, it)| it.due <= Instant::now());
@@ -299,7 +303,7 @@ impl Keeper {
 pub async fn run(api: Weak<Api>) {
     let Some(keeper) = api.upgrade().and_then(|api| Keeper::new(&api)) else { return };
     while let Some(api) = api.upgrade() {
-        if let Some(state) = api.state().ok().filter(|state| state.is_settled()) {
+        if let Ok(state) = api.state() {
             let tips = tips(&state);
             if !tips.is_empty() {
                 api.idle_mailboxes.miss_removed(keeper.folder.clone()).await;
