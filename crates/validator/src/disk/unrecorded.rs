@@ -175,5 +175,9 @@ mod tests {
         let expected = Vec::from_iter(expected.map(|number| (number as u64, block(number))));
         assert!(unrecorded.sift(|_| true) == expected);
         assert_eq!(unrecorded.0.lock().active.len(), MOST_BLOCKS);
+        for (floor, aside) in [(2, 10), (11, 1), (12, 0)] {
+            unrecorded.prune(floor + SPARE_TICKS);
+            assert_eq!(unrecorded.0.lock().aside.len(), aside);
+        }
     }
 }
