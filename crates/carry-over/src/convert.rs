@@ -20,6 +20,7 @@ fn limits(old::Limits { fuel, memory_bytes, bundle_bytes }: old::Limits) -> Limi
 
 /// A sealed chain, with what the seal took from its `former` terms put back.
 pub fn chain(
+    version: u8,
     plan: &Plan,
     snapshot: &Snapshot,
     sealed: &old::Chain,
@@ -39,7 +40,9 @@ pub fn chain(
     });
     let old::Chain { interval_ms, burst, module_quota, .. } = *sealed;
     let old::Tip { number, id, head } = sealed.finalized;
-    let limits = limits(refuelled(sealed.limits));
+    // A seal may have raised the memory, unless its release founds version 2.
+    let limits =
+        limits(if version > 2 { former.allowance.limits } else { refuelled(sealed.limits) });
     let usual = Allowance {
         limits,
         reservation: Reservation::usual(limits),

@@ -51,7 +51,12 @@ impl Note {
 
         let has_new_allowance = now.terms.allowance != seen.allowance;
         if has_new_allowance || !seen.is_drained {
+            let memory_bytes = self.former.allowance.limits.memory_bytes;
             self.former.take_limits(&now.terms);
+            let allowed = &mut self.former.allowance.limits.memory_bytes;
+            if seen.is_drained && *allowed == seen.allowance.limits.memory_bytes {
+                *allowed = memory_bytes;
+            }
         }
         // To suspend a suspended chain shows only in the sequence.
         let is_unexplained = now.registrar_sequence - seen.sequence > u64::from(has_new_allowance);
@@ -96,7 +101,9 @@ impl Note {
     }
 
     fn drain(&mut self, now: &Standing) -> Order {
-        self.limit(now, 0, Limits { fuel: 0, ..self.former.allowance.limits })
+        // A cut of the memory that is still to come may be too deep for the present module.
+        let memory_bytes = self.former.most_memory_bytes();
+        self.limit(now, 0, Limits { fuel: 0, memory_bytes, ..self.former.allowance.limits })
     }
 
     fn limit(&mut self, now: &Standing, from: u64, limits: Limits) -> Order {

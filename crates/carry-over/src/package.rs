@@ -81,7 +81,7 @@ impl Contents {
                 proof.genesis == old.hash() && proof.verify(old) == Ok(sealed.finalized.id)
             };
             ensure!(proof.iter().all(is_of_tip), "the proof of {name}'s tip does not hold");
-            convert::chain(&self.plan, &snapshot, sealed, former, proof)
+            convert::chain(self.version, &self.plan, &snapshot, sealed, former, proof)
         });
         let opening = Opening {
             height: snapshot.height,

@@ -57,6 +57,11 @@ impl Terms {
         self.schedule.iter().filter(|rules| rules.from_number < NEVER)
     }
 
+    pub(crate) fn most_memory_bytes(&self) -> u64 {
+        let scheduled = self.reachable().map(|rules| rules.limits.memory_bytes);
+        scheduled.fold(self.allowance.limits.memory_bytes, u64::max)
+    }
+
     /// Whether every block that is not final must name the rules that it had to.
     pub(crate) fn has_rules_of(&self, former: &Self) -> bool {
         self.reachable().chain(former.reachable()).all(|start| {

@@ -55,6 +55,35 @@ fn unsealing_gives_every_block_the_rules_that_it_had() {
     expect_final(site, &url, &queued);
 }
 
+/// Bug 1844.
+#[test]
+#[ignore = "long"]
+fn a_cut_of_memory_that_only_a_later_module_fits_outlasts_a_seal() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let rules = std::fs::read_to_string(site.path("rules.wat")).unwrap();
+    site.write("light.wat", rules.replace(r#""memory") 96"#, r#""memory") 8"#));
+    for words in ["upgrade idle light.wat", "limits idle --memory 1048576"] {
+        site.run(&format!("old chain {words} {OLD} --key team.key --from 50"));
+    }
+    let before = terms(site, "idle");
+    site.run(&format!("new change seal {REGISTRAR} undone"));
+    site.run(&format!("new change unseal {REGISTRAR} undone"));
+    assert!(terms(site, "idle") == before, "the terms have changed");
+
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    order(site, "limits idle --burst 3");
+    use_free_ports(site);
+    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
+    let genesis = std::fs::read(site.path("change/genesis.json")).unwrap();
+    let new = lattice_protocol::ValidatorSet::from_json(&genesis).unwrap();
+    let carried = new.opening().unwrap().chain(&"idle".parse().unwrap()).unwrap();
+    let memory = carried.rules.iter().map(|(from, rules)| (*from, rules.limits.memory_bytes >> 20));
+    assert_eq!(Vec::from_iter(memory), [(1, 64), (50, 1)]);
+    assert_eq!(carried.allowance.limits.memory_bytes, 1 << 20);
+}
+
 fn expect_final(site: &Site, gateway: &str, blocks: &[String]) {
     for id in blocks {
         let status = site.json(&format!("{gateway}/v1/blocks/{id}?wait_ms=25000"));
