@@ -717,7 +717,7 @@ These came after a2351c27.
 | change | verdict | repair |
 |---|---|---|
 | The gateway's `answers.rs`, which did not change before | As strict. `calls_losers_wrong` keeps its assertion. `a_parent_that_may_still_win_is_not_called_wrong` demands exactly 500 for 503, with the same words, so 409 still fails. The other tests that changed with the rest of bug 1013 were not read. | |
-| `a_change_completes_while_half_of_each_epoch_run_version_2` | Its assertions, limits and mix of programs are the same, and the old program needs a genesis of version 2. **Milder in one way:** the old program now makes the plan, since the new one plans only version 3. The changelog records that cost, but no test gives a new plan to an old `join`. | First demand that an old `join` refuses the new program's plan, and that the epoch stays open. |
+| `a_change_completes_while_half_of_each_epoch_run_version_2` | Its assertions, limits and mix of programs are the same, and the old program needs a genesis of version 2. **Milder in one way:** the old program now makes the plan, since the new one plans only version 3. The changelog records that cost. | It now first demands that an old `join` refuses the new program's plan, and that the epoch stays open. |
 | The rules `same` and `proofs` take a restated block's new id | The old rules were wrong where the number of validators changes (P283). The new ones are **milder everywhere else,** since they never ask whether it changed. In any act, a second id with another `chunk_root` now passes if it has `replaces`. The record in `test_restated.py` has no change, and passes. Two final ids still fail `history`, and `bytes` and `valid` now cover the new id. | Record each successor's size, and restate a block only after one of another size has begun. Add a record without one, which must fail. |
 | The case `sluggish` posts its quick chain with `current=false` | **Milder.** Its workload changed after it failed, and the old test was not wrong: P11 holds for every chain with default settings, and this one waited 157 s. The third chain has a fifth of that rate. So bug 180 is back for plain posts. That is a recorded cost of bug 1020's fix, but no test shows it, and the known issues do not list it. | Keep the old form too, as an expected failure of bug 180, and list that bug as open. |
 | The runner of planted bugs judges side by side | As strict. Each test must still pass without its patch, and fail in the expected words with it. Each runs its own copy of the program, and the searches keep their limits. A patch that does not build now always counts as missed. | |

@@ -24,7 +24,10 @@ pub async fn check(old: &Client, charter: &ValidatorSet) -> anyhow::Result<()> {
 }
 
 /// A chain with its allowance, and with no block or module.
-fn bare(ChainInfo { name, owner, allowance, .. }: ChainInfo) -> InheritedChain {
+fn bare(ChainInfo { name, owner, mut allowance, module_bytes, .. }: ChainInfo) -> InheritedChain {
+    // A chain whose quota was cut still holds the modules that it had.
+    allowance.module_quota =
+        allowance.module_quota.max(module_bytes.try_into().unwrap_or(u32::MAX));
     let rules = Rules { module: Default::default(), limits: allowance.limits };
     InheritedChain {
         tip: Registration::new(name.clone(), owner, rules.clone()).origin(),
@@ -51,4 +54,17 @@ fn fit(charter: &ValidatorSet, chains: Vec<InheritedChain>) -> anyhow::Result<()
     genesis.follows = Some(Succession { epoch: CARRIED_EPOCH, seats: None, opening, ..any });
     State::genesis(&*ValidatorSet::new(genesis)?)?;
     Ok(())
+}
+
+/// Bug 1901.
+#[cfg(test)]
+#[test]
+fn modules_above_a_cut_quota_must_fit_too() {
+    let [net, empty] = [2, 0].map(|chains| lattice_relay::testing::Net::new(4, chains));
+    let half = u64::from(net.validator_set.params().total_module_bytes / 2);
+    let fits = |module_bytes| {
+        let chains = net.state.chains().map(|it| bare(ChainInfo { module_bytes, ..it.info() }));
+        fit(&empty.validator_set, chains.collect()).is_ok()
+    };
+    assert!(fits(half) && !fits(half + 1));
 }

@@ -200,6 +200,12 @@ fn a_change_completes_while_half_of_each_epoch_run_version_2() {
         validator.terminate();
         *validator = start("second", name.to_string());
     }
+    let newer = site.run(&plan(2, &["0", "1", "2", "3"], ""));
+    let old_join = join(&newer, "0", 2, "--config 0/config.toml").replacen("new", "second", 1);
+    site.refuses(&old_join, "version 3");
+    let status = site.json(&format!("{}/v1/change", site.apis("genesis.json")[0]));
+    assert!(status["phase"]["open"].is_object() && status["endorsements"] == json!([]), "{status}");
+
     let plan = site.run(&plan(2, &["0", "1", "2", "3"], "").replacen("new", "second", 1));
     let mut new =
         [("second", "0"), ("second", "1"), ("new", "2"), ("new", "3")].map(|(release, name)| {
