@@ -218,16 +218,22 @@ def stranded(net: Net) -> bool:
     return stages[-1] in ("final", "unknown-block")
 
 
-def deep_cut(net: Net) -> bool:
+def deep_cut(net: Net, *options: str) -> bool:
     """The queued blocks that a cut of the bundles spares still have their minute (P11; bug 1630)."""
     gateway, first = slow_chain(net)
     ids = post_line(net, gateway, first, [bytes([n]) * 4_000_000 for n in range(4)])
     mean = ("--mean-bundle-bytes", 5 << 20) if CONTROL else ()
-    limits(net, "--interval-ms", 6000, "--bundle-bytes", 1000, *mean)
+    limits(net, "--interval-ms", 6000, "--bundle-bytes", 1000, *mean, *options)
     return "final" in (stage(net, gateway, ids[-1], 20000) for _ in range(3))
+
+
+def distant_cut(net: Net) -> bool:
+    """So have those before a cut that begins far ahead (bug 1871)."""
+    return deep_cut(net, "--from=1000")
 
 
 CASES = (
     *(sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, in_rhythm, stranded),
     deep_cut,
+    distant_cut,
 )

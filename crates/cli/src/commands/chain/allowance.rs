@@ -48,12 +48,18 @@ impl SetLimits {
                 module_quota: self.module_quota.unwrap_or(now.allowance.module_quota),
             };
             let (chain, from_number) = (self.name, self.from);
-            let chain_update = if key.public() == client.validator_set().genesis().registrar {
+            let is_registrar = key.public() == client.validator_set().genesis().registrar;
+            if is_registrar {
                 allowance.reservation = self.reservation.granted(
                     client.validator_set(),
                     Some(now.allowance),
                     allowance,
                 );
+            }
+            if from_number > Some(now.finalized.number + window(now.interval_ms) + 1) {
+                self.reservation.keep_mean_bundle(now.allowance, &mut allowance);
+            }
+            let chain_update = if is_registrar {
                 let sequence = now.registrar_sequence;
                 ChainUpdate::SetAllowance { chain, sequence, allowance, from_number }
             } else {

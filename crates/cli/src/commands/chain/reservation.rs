@@ -9,7 +9,7 @@ pub struct ReservationArgs {
     /// The time that its mean block declares [default: the most, or as it is now]
     #[arg(long, value_name = "MS")]
     mean_cpu_ms: Option<u32>,
-    /// The bundle of its mean block [default: the largest, unless the chain is fast; or as it is now]
+    /// The bundle of its mean block [default: the largest, unless the chain is fast; or as it is now. A cut with a distant --from leaves it]
     #[arg(long, value_name = "BYTES")]
     mean_bundle_bytes: Option<u32>,
 }
@@ -20,6 +20,17 @@ impl ReservationArgs {
             cpu_ms: self.cpu_ms.unwrap_or(usual.cpu_ms),
             mean_cpu_ms: self.mean_cpu_ms.or(usual.mean_cpu_ms),
             mean_bundle_bytes: self.mean_bundle_bytes.or(usual.mean_bundle_bytes),
+        }
+    }
+
+    /// For a cut of the bundles that begins far ahead. The mean changes at once, and each large block
+    /// until then would count as many.
+    pub fn keep_mean_bundle(&self, old: Allowance, new: &mut Allowance) {
+        if self.mean_bundle_bytes.is_none()
+            && new.limits.bundle_bytes < old.limits.bundle_bytes
+            && new.mean_bundle_bytes() < old.mean_bundle_bytes()
+        {
+            new.reservation.mean_bundle_bytes = Some(old.mean_bundle_bytes());
         }
     }
 
