@@ -15,4 +15,4 @@ Any other gets 409 `wrong-mail`, after which the manual has a team prepare again
 
 **The tests** are the cases `same_body_other_messages` and `mail_answers`, which demands its 409 again. Both failed before.
 
-**The cost.** A restart between the two steps costs one more request. A block that was queued at another gateway is still answered with its final twin, which `replaces` shows.
+**The cost.** A restart between the two steps costs one more request.

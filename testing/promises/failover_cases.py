@@ -290,10 +290,10 @@ def another_networks_mail(net: Net) -> bool:
     return payloads == [b"real 0", b"real 1"] and shop.peer("bank")["received"] == 2
 
 
-def heavy_blocks_in_a_minute(net: Net) -> bool:
+def heavy_blocks_in_a_minute(net: Net, size: int = 2_500_000, mean: int = 500_000, every_ms: int = 6000) -> bool:
     """A block of five times its chain's mean is taken only if it waits at most a minute for the rate (bug 1585)."""
     begin(net, 86400)
-    net.register("a", "--mean-bundle-bytes", 500_000, "--bundle-bytes", 2_500_000, "--burst", 16, interval_ms=6000)
+    net.register("a", "--mean-bundle-bytes", mean, "--bundle-bytes", size, "--burst", 16, interval_ms=every_ms)
     gateway, parent = net.gateway("a"), ZERO
     watchers: list[Any] = []
     waits: list[int] = []
@@ -302,9 +302,9 @@ def heavy_blocks_in_a_minute(net: Net) -> bool:
         until("it is final", lambda: stage(net, gateway, block) == "final", 300)
         waits.append(round(net.now() - since))
 
-    end = net.now() + 60
+    end = net.now() + every_ms / 100
     while net.now() < end:
-        bundle = (b"\0\0%d" % len(watchers)).ljust(500_000 if CONTROL else 2_500_000)
+        bundle = (b"\0\0%d" % len(watchers)).ljust(mean if CONTROL else size)
         answer = net.ask(gateway, f"/v1/chains/a/blocks?parent={parent}", bundle)
         assert answer["status"] in (200, 429, 503), answer
         if answer["status"] == 200:
@@ -317,7 +317,13 @@ def heavy_blocks_in_a_minute(net: Net) -> bool:
     return len(waits) == len(watchers) and max(waits) <= 60
 
 
+def heavy_blocks_of_a_slow_chain(net: Net) -> bool:
+    """The same, if one block overdraws the burst by more than a minute (bug 1858)."""
+    return heavy_blocks_in_a_minute(net, 800_000, 100_000, 25_000)
+
+
 CASES = (
+    heavy_blocks_of_a_slow_chain,
     prepare_by_new_rules,
     same_body_other_messages,
     prepare_in_an_outage,

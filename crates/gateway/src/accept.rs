@@ -6,7 +6,7 @@ use super::{
     ledger::{Ledger, disk_fails, terms_are_old},
     parents::{doubt, leads_elsewhere},
     repeats::in_doubt,
-    twins::Fate,
+    twins::{Fate, post_again_after},
     wishes::{Wishes, has_another_envelope},
 };
 use bytes::Bytes;
@@ -99,8 +99,11 @@ impl Gateway {
         {
             answer = self.decide(post).await;
         }
+        let is_blind = self.ledger.borrow().may_lack_first_try(post);
+        let has_mail = lattice_mail::Envelope::is_before(&post.bundle);
         if let Err(refusal) = &answer
-            && self.finds_stored(refusal, post.parent, post.bundle.clone()).await?
+            && !(is_blind && refusal.code.is_passing())
+            && self.finds_stored(refusal, post.parent, post.bundle.clone(), has_mail).await?
         {
             return self.decide(post).await;
         }
@@ -159,9 +162,7 @@ impl Gateway {
             return Err(match fate.await {
                 Ok(Ok(Some(Fate::Lost))) => leads_elsewhere(),
                 Ok(Ok(Some(Fate::Twin(number)))) if number < parent.number && is_idle() => {
-                    Code::Dropped.because(format!(
-                        "block {number} is final under another id, so post the later ones again"
-                    ))
+                    post_again_after(number)
                 }
                 _ => problem,
             });
@@ -171,6 +172,10 @@ impl Gateway {
         }
         let may_sign = self.ledger.borrow().may_sign();
         may_sign.map_err(|problem| self.turn_away(problem))?;
+        if let Some(draft) = self.lost_under_outgoing_rules(&terms, parent, &post).await? {
+            self.is_still_newest(parent)?;
+            return self.enqueue(draft).await;
+        }
         self.may_take(&terms, is_sure, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
@@ -209,7 +214,7 @@ impl Gateway {
                 _ => disk_fails(),
             }
         })?;
-        self.note_line(&draft.header.body).await;
+        self.note_line().await;
         let number = draft.header.body.number;
         tracing::debug!(target: "lattice::block", block = %draft.id(), number, "accepted");
         let status = BlockStatus::new(&draft.header.body, Stage::Received);
@@ -340,7 +345,12 @@ impl Gateway {
         has_room.map_err(|full| self.turn_away(full))
     }
 
-    async fn draft(&self, terms: &ChainInfo, parent: Tip, post: Post) -> Result<Draft, Problem> {
+    pub(super) async fn draft(
+        &self,
+        terms: &ChainInfo,
+        parent: Tip,
+        post: Post,
+    ) -> Result<Draft, Problem> {
         let (number, Post { bundle, head, work, prepared, .. }) = (parent.number + 1, post);
         let hash = terms.rules_at(number).hash;
         let fits = |Draft { header, chain_updates, .. }: &Draft| {

@@ -6,12 +6,13 @@
 
 use crate::{
     Gateway, Ledger,
+    accept::Post,
     disk::{sealed, unsealed},
     ledger::lacks,
 };
 use lattice_client::{Draft, blocking};
-use lattice_http::Problem;
-use lattice_protocol::{BlockId, Header};
+use lattice_http::{Problem, wire::ChainInfo};
+use lattice_protocol::{BlockId, Header, Tip};
 use std::{collections::BTreeMap, fs, path::Path};
 
 const LINE: &str = "line";
@@ -36,16 +37,46 @@ impl Ledger {
 }
 
 impl Gateway {
-    /// Call it before `header` joins the queue.
-    pub(super) async fn note_line(&self, header: &Header) {
-        let line = Line::from_iter(self.ledger.borrow().alive.iter().map(|(at, it)| (*at, it.id)));
+    /// Call it at a start, and before a block joins the queue.
+    pub(super) async fn note_line(&self) {
+        let mut line = self.ledger.borrow().damaged.clone();
+        line.extend(self.ledger.borrow().alive.iter().map(|(at, it)| (*at, it.id)));
         let path = self.epoch.folder.join(LINE);
-        if line.len() > 1 && line.keys().all(|&number| number < header.number) {
+        if line.len() > 1 {
             _ = blocking(move || {
                 fs::write(path, sealed(serde_json::json!(line).to_string().as_bytes()))
             })
             .await;
         }
+    }
+
+    /// The lost block that `post` repeats, if that has rules which an upgrade has replaced since.
+    pub(super) async fn lost_under_outgoing_rules(
+        &self,
+        terms: &ChainInfo,
+        parent: Tip,
+        post: &Post,
+    ) -> Result<Option<Draft>, Problem> {
+        let number = parent.number + 1;
+        let lost = {
+            let ledger = self.ledger.borrow();
+            let missing = ledger.missing().filter(|it| it.number == number).map(|it| it.id);
+            missing.or(ledger.damaged.get(&number).copied())
+        };
+        let Some(lost) = lost.filter(|_| self.may_produce(terms).is_ok()) else { return Ok(None) };
+        for old in terms.outgoing.iter().filter(|it| it.last_number >= number) {
+            let (rules, limits) = (old.rules.hash, old.rules.limits);
+            let then = ChainInfo { rules, limits, schedule: Vec::new(), ..terms.clone() };
+            match self.draft(&then, parent, post.clone()).await {
+                Ok(draft) if draft.id() == lost || self.had_id(draft.clone(), lost).await => {
+                    self.epoch.originals.lock().insert(draft.id(), lost);
+                    return Ok(Some(draft));
+                }
+                Err(problem) if problem.code.is_passing() => return Err(problem),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Fails if another block than `draft` belongs in its place.

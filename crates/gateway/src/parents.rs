@@ -83,12 +83,10 @@ impl Gateway {
     /// The block that has taken the number after `parent`, if one has.
     pub(super) async fn child_of(&self, parent: Tip) -> Result<Option<BlockStatus>, Problem> {
         let number = parent.number + 1;
-        let (alive, final_number, included) = {
+        let (alive, final_number) = {
             let ledger = self.ledger.borrow();
             let alive = ledger.alive.get(&number).map(|b| open_status(&b.header, b.stage));
-            let included = ledger.terms.as_ref().ok().map(|terms| terms.included);
-            let foreign = included.filter(|tip| ledger.is_foreign(tip.id));
-            (alive, ledger.final_number(), foreign)
+            (alive, ledger.final_number())
         };
         // An old disk may have a loser alive at a number that is final.
         if number <= final_number {
@@ -97,8 +95,13 @@ impl Gateway {
         if alive.is_some() {
             return Ok(alive);
         }
-        // An earlier run, or another producer, may have blocks on the relay chain that are not
-        // final.
+        self.foreign_block(number).await
+    }
+
+    /// An earlier run, or another producer, may have blocks on the relay chain that are not final.
+    pub(super) async fn foreign_block(&self, number: u64) -> Result<Option<BlockStatus>, Problem> {
+        let included = self.ledger.borrow().terms.as_ref().ok().map(|terms| terms.included);
+        let included = included.filter(|tip| self.ledger.borrow().is_foreign(tip.id));
         let Some(tip) = included.filter(|tip| tip.number >= number) else { return Ok(None) };
         // The block is proven to exist, so a denial is no answer to the post.
         let unseen =

@@ -15,7 +15,9 @@ pub(super) struct Rate(Option<(u64, Instant)>);
 impl Rate {
     fn spent_ms(&self, terms: &ChainInfo, now: Instant) -> u64 {
         let left = |(ms, at): (u64, _)| {
-            ms.min(burst_ms(terms)).saturating_sub(now.duration_since(at).as_millis() as u64)
+            let most_ms =
+                burst_ms(terms) + debt_ms(terms, lattice_relay::most_weight_ms(&terms.allowance));
+            ms.min(most_ms).saturating_sub(now.duration_since(at).as_millis() as u64)
         };
         self.0.map_or(0, left)
     }
@@ -25,22 +27,30 @@ fn burst_ms(terms: &ChainInfo) -> u64 {
     u64::from(terms.burst) * u64::from(terms.interval_ms)
 }
 
+/// For how long a block of this weight can overdraw the burst.
+fn debt_ms(terms: &ChainInfo, weight_ms: u64) -> u64 {
+    weight_ms.saturating_sub(terms.interval_ms.into()) / u64::from(lattice_relay::REFILL_SPEED)
+}
+
 impl Ledger {
     /// Call it before `terms` replace the last ones.
     pub(super) fn charge_inclusions(&mut self, terms: &ChainInfo, at: Instant) {
         // Another producer's block may be as heavy as any.
-        let weight_ms = |number| {
+        let known_ms = |number| {
             let ended = || self.final_proof(&terms.name, number).map(|it| &it.header);
-            match self.alive.get(&number).map(|it| &it.header).or_else(ended) {
-                Some(header) => lattice_relay::weight_ms(&terms.allowance, header),
-                None => lattice_relay::most_weight_ms(&terms.allowance),
-            }
+            let header = self.alive.get(&number).map(|it| &it.header).or_else(ended)?;
+            Some(lattice_relay::weight_ms(&terms.allowance, header))
         };
+        let weight_ms =
+            |number| known_ms(number).unwrap_or(lattice_relay::most_weight_ms(&terms.allowance));
+        // A debt that was only guessed would keep posts out after each start.
+        let most_ms =
+            burst_ms(terms) + debt_ms(terms, known_ms(terms.included.number).unwrap_or(0));
         let seen = self.terms.as_ref().map_or(0, |last| last.included.number);
         // All that a start finds may have been included just now.
         let numbers = (seen + 1..=terms.included.number).rev().take(terms.burst as usize);
         let charge_ms = numbers.map(weight_ms).fold(0, u64::saturating_add);
-        let spent_ms = self.rate.spent_ms(terms, at).saturating_add(charge_ms);
+        let spent_ms = self.rate.spent_ms(terms, at).saturating_add(charge_ms).min(most_ms);
         self.rate = Rate(Some((spent_ms, at)));
     }
 

@@ -97,8 +97,12 @@ impl Gateway {
         });
         own.first().filter(|_| post.parent == Some(child.parent))?;
         let validator_set = self.client.validator_set().clone();
-        let own =
-            blocking(move || own.into_iter().find(|it| post.repeats(&validator_set, it))).await?;
+        let taken = child.header.clone();
+        let own = blocking(move || {
+            let will_do = post.wishes.of(&post.bundle).is_none_or(|asked| asked.is_met_by(&taken));
+            own.into_iter().find(|it| will_do && post.repeats(&validator_set, it))
+        })
+        .await?;
         let status = self.ledger.borrow().status(own.id())?;
         let twin = self.final_twin(&status).await.ok()??;
         (twin.ruling.block == child.id).then_some(status.id)
@@ -122,10 +126,20 @@ impl Gateway {
         post: Post,
     ) -> Result<BlockStatus, Problem> {
         let Some(parent) = post.parent else { return Err(problem) };
-        let (children, may_lack_child) = {
+        let (mut children, mut may_lack_child) = {
             let ledger = self.ledger.borrow();
             (ledger.taken_children(parent), ledger.may_lack_first_try(&post))
         };
+        // A queued block may hide its included rival.
+        let next = self.ledger.borrow().final_number() + 1;
+        if may_lack_child
+            && post.is_placed
+            && let Ok(Some(rival)) = self.foreign_block(next).await
+            && rival.parent == parent
+        {
+            children.push(rival.header);
+            may_lack_child = false;
+        }
         let validator_set = self.client.validator_set().clone();
         let compare = move |child: Header| {
             let is_same = post.repeats(&validator_set, &child) || post.stands_for(&child);

@@ -16,7 +16,7 @@ use axum::{
     response::Response,
     routing::post,
 };
-use lattice_client::Work;
+use lattice_client::{Work, blocking};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
@@ -193,7 +193,12 @@ async fn post_block(
             answer => break (gateway, answer?),
         }
     };
-    drop((bundle, upload));
+    let wishes = options.wait.map(|_| gateway.wishes.clone());
+    let asked = match wishes {
+        Some(wishes) => blocking(move || wishes.of(&bundle)).await,
+        None => None,
+    };
+    drop(upload);
     let awaited = match options.wait {
         None => Stage::Received,
         Some(Awaited::Saved) => Stage::Saved,
@@ -213,6 +218,9 @@ async fn post_block(
             if why.code.is_passing() { in_doubt(&why, status.parent) } else { why }
         })?;
         let twin = twin.ok_or_else(|| Code::Expired.because(status.reason.unwrap_or_default()))?;
+        if asked.is_some_and(|asked| !asked.is_met_by(&twin.header)) {
+            return Err(has_another_envelope(&twin.header));
+        }
         if options.head.is_some_and(|head| head != twin.header.head) {
             if twin.header.mail != status.header.mail {
                 return Err(has_another_envelope(&twin.header));

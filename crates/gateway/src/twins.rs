@@ -29,6 +29,11 @@ pub(super) fn behind_a_twin(number: u64) -> Undelivered {
     Undelivered::RefusedByTerms(format!("block {number} is final under another id"))
 }
 
+pub(super) fn post_again_after(number: u64) -> Problem {
+    Code::Dropped
+        .because(format!("block {number} is final under another id, so post the later ones again"))
+}
+
 fn may_have_a_twin(block: BlockId) -> Problem {
     Code::Expired.because(format!(
         "block {block} may be final under another id, and what would show that is no longer kept"
@@ -36,14 +41,18 @@ fn may_have_a_twin(block: BlockId) -> Problem {
 }
 
 impl Gateway {
-    /// Why nothing is built on `parent`, which the chain has passed under another id.
+    /// Why nothing is built on `parent`, whose number another block has.
     pub(super) async fn unless_a_twin(&self, parent: Tip) -> Problem {
         match self.fate(parent.id).await {
             Ok(Some(Fate::Twin(number))) if number == parent.number => {
                 Code::Unavailable.because("the parent has just become final under another id")
             }
             Ok(Some(Fate::Lost)) => leads_elsewhere(),
-            Ok(_) => may_have_a_twin(parent.id),
+            Ok(Some(Fate::Twin(number))) => post_again_after(number),
+            Ok(Some(Fate::Open)) => {
+                Code::Unavailable.because("the parent has a rival, and may still win")
+            }
+            Ok(None) => may_have_a_twin(parent.id),
             Err(problem) => problem,
         }
     }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use lattice_http::{Code, Problem};
 use lattice_mail::{Mailbox, Opened};
-use lattice_protocol::{Header, Mail};
+use lattice_protocol::{Digest, Header, Mail};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 
@@ -30,19 +30,34 @@ impl Wishes {
         all.truncate(REMEMBERED);
     }
 
-    /// Whether the block of `header` has all that was asked of `bundle`, by each who was given it.
-    pub fn are_met(&self, bundle: &Bytes, header: &Header) -> bool {
-        let Some(mail) = &header.mail else { return false };
-        let Ok(Opened { body, mailbox, .. }) = Opened::new(bundle) else {
-            // Rules without mail have prepared it.
-            return Mail::hash_of(bundle) == mail.body;
-        };
-        let has_its_time = mailbox.time_ms == mail.time_ms;
-        let has_its_rows = Mailbox { time_ms: mail.time_ms, ..mailbox }.root() == mail.mailbox;
-        let is_met = |wish: &Wish| (has_its_time || !wish.time) && (has_its_rows || !wish.take);
+    /// What was asked of `bundle`, by each who was given it. `None` if that is not known here.
+    pub fn of(&self, bundle: &Bytes) -> Option<Asked> {
+        let Opened { body, mailbox, .. } = Opened::new(bundle).ok()?;
         let hash = blake3::hash(bundle);
         let wishes = Vec::from_iter(self.0.lock().iter().filter(|it| it.0 == hash).map(|it| it.1));
-        !wishes.is_empty() && wishes.iter().all(is_met) && Mail::hash_of(&body) == mail.body
+        (!wishes.is_empty()).then(|| Asked { wishes, body: Mail::hash_of(&body), mailbox })
+    }
+
+    pub fn are_met(&self, bundle: &Bytes, header: &Header) -> bool {
+        // Rules without mail prepare a bare body.
+        header.mail.as_ref().is_some_and(|mail| Mail::hash_of(bundle) == mail.body)
+            || self.of(bundle).is_some_and(|asked| asked.is_met_by(header))
+    }
+}
+
+pub(super) struct Asked {
+    wishes: Vec<Wish>,
+    body: Digest,
+    mailbox: Mailbox,
+}
+
+impl Asked {
+    pub fn is_met_by(self, header: &Header) -> bool {
+        let Some(mail) = &header.mail else { return false };
+        let has_its_time = self.mailbox.time_ms == mail.time_ms;
+        let has_its_rows = Mailbox { time_ms: mail.time_ms, ..self.mailbox }.root() == mail.mailbox;
+        let is_met = |wish: &Wish| (has_its_time || !wish.time) && (has_its_rows || !wish.take);
+        self.wishes.iter().all(is_met) && self.body == mail.body
     }
 }
 

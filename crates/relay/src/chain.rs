@@ -19,7 +19,7 @@ use std::{
 
 /// Tokens come this many times faster than the chain's interval, so that it can catch up after an
 /// outage that was longer than its burst.
-const REFILL_SPEED: u32 = 2;
+pub const REFILL_SPEED: u32 = 2;
 /// An owner who retires more keys than this in a day can harm only its own chain, and only those of
 /// its saved blocks that were never included.
 const FORMER_PRODUCERS_KEPT: usize = 4 * MAX_PRODUCERS;

@@ -71,6 +71,7 @@ mod work;
 
 pub use allowance::MAX_BURST;
 pub use chain::Chain;
+pub use chain::REFILL_SPEED;
 pub use chain_updates::{MAX_CHAIN_UPDATE_BYTES, MAX_CHAINS};
 pub use credit::{most_weight_ms, weight_ms};
 pub use disputes::{Dispute, EndedDispute};

@@ -13,7 +13,7 @@ use lattice_client::{Preparation, Prepared, Runner, blocking};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
-    wire::{BlockStatus, ChainInfo},
+    wire::{BlockStatus, ChainInfo, Stage},
 };
 use lattice_mail::{Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
@@ -129,11 +129,14 @@ impl Gateway {
         {
             answer = attempt().await;
         }
-        match answer {
-            Err(refusal) if self.finds_stored(&refusal, parent, body.clone()).await? => {
-                attempt().await
-            }
-            answer => answer,
+        let refusal = match answer {
+            Err(refusal) if !refusal.code.is_passing() => refusal,
+            answer => return answer,
+        };
+        match self.finds_stored(&refusal, parent, body.clone(), true).await {
+            Ok(true) => attempt().await,
+            Ok(false) => Err(refusal),
+            Err(doubt) => Err(Code::Unavailable.because(doubt)),
         }
     }
 
@@ -145,6 +148,9 @@ impl Gateway {
     ) -> Result<Made, Problem> {
         let (terms, parent) = self.place(options.parent).await?;
         let mut made = match self.child_of(parent).await? {
+            Some(child) if child.parent != parent.id && child.stage != Stage::Final => {
+                return Err(self.unless_a_twin(parent).await);
+            }
             Some(child) => self.made_before(child, parent, body, caller).await?,
             None => self.make_anew(&terms, parent, options, body).await?,
         };

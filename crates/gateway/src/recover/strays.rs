@@ -10,6 +10,7 @@ use crate::{
     Gateway, Ledger,
     accept::DOUBT_TIME,
     carry::own_end,
+    repeats::in_doubt,
     twins::{Fate, behind_a_twin},
 };
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, SignedHeader};
+use lattice_protocol::{BlockId, SignedHeader, Tip};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -132,37 +133,53 @@ impl Gateway {
         }
     }
 
-    /// Whether validators hold a refused body, from a gateway that had other rules or a faster machine.
+    /// Whether validators hold a refused body, from a gateway with other rules, messages or time,
+    /// or a better machine.
     /// It may then become final whatever is found here, so it counts as held.
     pub(crate) async fn finds_stored(
         &self,
         refusal: &Problem,
         parent: Option<BlockId>,
         bundle: Bytes,
+        has_mail: bool,
     ) -> Result<bool, Problem> {
-        if !matches!(refusal.code, Code::TooLarge | Code::InvalidBlock | Code::TooSlow) {
+        let (Some(parent), Ok(terms)) = (parent, self.ledger.borrow().terms.clone()) else {
             return Ok(false);
-        }
-        let terms = self.ledger.borrow().terms.clone()?;
-        let newest = self.ledger.borrow().newest(&terms).filter(|tip| Some(tip.id) == parent);
-        let may_differ = |number| {
-            refusal.code == Code::TooSlow || terms.outgoing.iter().any(|it| it.last_number > number)
         };
-        if !newest.is_some_and(|tip| may_differ(tip.number)) {
+        let newest = self.ledger.borrow().newest(&terms).filter(|tip| tip.id == parent);
+        let is_outgoing = |tip: Tip| terms.outgoing.iter().any(|it| it.last_number > tip.number);
+        let may_differ = match refusal.code {
+            Code::TooSlow | Code::Unavailable => true,
+            Code::TooLarge | Code::InvalidBlock => has_mail || newest.is_none_or(is_outgoing),
+            _ => false,
+        };
+        let Some(tip) = newest.filter(|_| may_differ) else {
             // The tip may have moved while the rules ran.
-            return Ok(parent.is_some() && newest.is_none());
-        }
-        let late = |_| {
-            Code::Unavailable.because("too few validators have listed the blocks that they hold")
+            return Ok(may_differ && !refusal.code.is_passing());
         };
-        let listed =
-            timeout(DOUBT_TIME, self.list_held(&self.client, &terms)).await.map_err(late)?;
-        let mut children = self.ledger.borrow().children_among(&listed);
-        children.retain(|it| self.ledger.borrow().is_new(it.body.id()));
+        let doubt = |why| in_doubt(&Code::Unavailable.because(why), parent);
+        let listed = timeout(DOUBT_TIME, self.list_held(&self.client, &terms)).await;
+        let mut listed = listed
+            .map_err(|_| doubt("too few validators have listed the blocks that they hold"))?;
+        listed.retain(|it| {
+            it.body.number == tip.number + 1 && self.ledger.borrow().is_new(it.body.id())
+        });
         let validator_set = self.client.validator_set().clone();
         let is_same = move |it: &SignedHeader| has_body(&validator_set, &it.body, &bundle);
-        let found = blocking(move || children.into_iter().find(is_same)).await;
-        Ok(found.map(|header| self.change(|ledger| ledger.held.push(header))).is_some())
+        let same = blocking(move || Vec::from_iter(listed.into_iter().filter(is_same))).await;
+        let child = self.ledger.borrow().children_among(&same).pop();
+        if let Some(child) = child {
+            self.change(|ledger| {
+                if !ledger.held.contains(&child) {
+                    ledger.held.push(child);
+                }
+            });
+            return Ok(true);
+        }
+        if tip.number > terms.included.number && same.iter().any(|it| it.body.parent != parent) {
+            return Err(doubt("validators hold this body on what may be its parent's twin"));
+        }
+        Ok(false)
     }
 
     async fn take_up(self: &Arc<Self>, child: &SignedHeader) {

@@ -164,12 +164,28 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
     }
 }
 
-/// Bug 1583.
+/// Bug 1852.
+#[tokio::test]
+async fn a_lost_block_can_be_posted_again_after_an_upgrade() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[2]).await;
+    crate::repeats::cut_to_seven_bytes(&validators);
+    validators.chain.lock().outgoing[0].last_number = 3;
+    let gateway = validators.gateway_on(disk, None).await;
+    waits_for(&gateway, "", &blocks[1]).await;
+    let (_, body) = gateway.post(&format!("parent={}", id(&blocks[0])), BUNDLES[1]).await;
+    assert_eq!(body["id"], blocks[1]["id"], "{body}");
+}
+
+/// Bugs 1583 and 1850. The queue comes from a crossing or an earlier release, and no post follows.
 #[tokio::test]
 async fn two_files_that_are_gone_keep_their_places() {
     let (validators, gateway, _archive, own) = three_blocks().await;
     let disk = copy_of(&gateway);
-    _ = fs::copy(gateway.data.path().join("line"), disk.path().join("line"));
+    fs::remove_file(disk.path().join("line")).unwrap();
+    let gateway = validators.gateway_on(disk, None).await;
+    until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
+    let disk = copy_of(&gateway);
     for lost in &own[..2] {
         let name = format!("queue/{:020}-{}", lost.header.number, lost.ruling.block);
         fs::remove_file(disk.path().join(name)).unwrap();

@@ -118,7 +118,7 @@ async fn an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken() {
     assert_eq!(gateway.post(&query, "a").await.1["id"], proofs[0].ruling.block.to_string());
 }
 
-fn cut_to_seven_bytes(validators: &Validators) {
+pub fn cut_to_seven_bytes(validators: &Validators) {
     let old = validators.chain.lock().clone();
     let outgoing = vec![OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
     let limits = Limits { bundle_bytes: 7, ..old.limits };
@@ -133,6 +133,34 @@ async fn a_body_in_another_gateways_queue_is_not_refused() {
     assert_eq!(first.patiently(&query, "12345678").await.0, 200);
     cut_to_seven_bytes(&validators);
     assert_ne!(standby.patiently(&query, "12345678").await.0, 413, "it is refused");
+}
+
+/// Bug 1853.
+#[tokio::test]
+async fn a_body_that_is_stored_on_its_parents_twin_is_not_refused() {
+    let validators = Validators::start(4).await;
+    let standby = validators.gateway().await;
+    let twin = standby.patiently("cpu_ms=5", "\0\0\0\0\0\0\0\0").await.1;
+    let first = draft(&validators, validators.chain.lock().included, 8);
+    validators.script(holding(vec![draft(&validators, first.tip(), 8), first], 0, None));
+    cut_to_seven_bytes(&validators);
+    validators.chain.lock().outgoing[0].last_number = 2;
+    let query = format!("parent={}", twin["id"].as_str().unwrap());
+    assert_eq!(standby.patiently(&query, "12345678").await.0, 413);
+    assert_eq!(standby.post(&query, "\0\0\0\0\0\0\0\0").await.0, 500);
+}
+
+/// Bug 1859.
+#[tokio::test]
+async fn a_standby_that_cannot_write_does_not_call_a_stored_block_untaken() {
+    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+    let standby = validators.gateway().await;
+    until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
+    let stored = draft(&validators, validators.chain.lock().included, 8);
+    validators.script(holding(vec![stored], 0, None));
+    fs::remove_dir_all(standby.data.path().join("dead")).unwrap();
+    assert_eq!(standby.post(&query, "another").await.0, 503);
+    assert_eq!(standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await.0, 500);
 }
 
 /// Bug 1622. Another gateway has had the block stored since this one started.

@@ -62,11 +62,16 @@ async fn a_repeat_on_a_twins_old_id_is_not_called_untaken() {
     for block in &own {
         stage_after(&gateway, block, "received").await;
     }
-    until(async || (gateway.post(&query, "d").await.0 == 200).then_some(())).await;
+    let (_, block) =
+        until(async || Some(gateway.post(&query, "d").await).filter(|it| it.0 == 200)).await;
     validators.script(|_, path| no(Code::NotSynced).filter(|_| is_look(path)));
     // A look that was under way may yet let it answer for certain.
-    let (status, body) = gateway.post(&query, "d").await;
-    assert!(status == 500 || (status, &body["number"]) == (200, &json!(2)), "{body}");
+    until(async || {
+        let (status, body) = gateway.post(&query, "d").await;
+        assert!(status == 500 || (status, &body["id"]) == (200, &block["id"]), "{body}");
+        (status == 500).then_some(())
+    })
+    .await;
 }
 
 /// Bug 1171.
