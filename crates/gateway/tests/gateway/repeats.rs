@@ -65,7 +65,9 @@ async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
     let block = gateway.patiently(&query, "one").await.1;
     assert_eq!(crowd(&gateway.url, &query).await, "500");
     let childless = format!("parent={}", block["id"].as_str().unwrap());
-    assert_eq!(crowd(&gateway.url, &childless).await, "429");
+    // The uploads can starve the stand-ins, and a gateway that hears nothing of them is in doubt.
+    let answer = async || Some(crowd(&gateway.url, &childless).await).filter(|it| it != "500");
+    assert_eq!(until(answer).await, "429");
 }
 
 /// A backup that is copied over a folder can leave two blocks with one number, and both go on.
