@@ -7,3 +7,5 @@
 **The fix.** It refuses options that differ from the configuration, and says how to change that.
 
 **The test** is a step of `accept`, in `cli/tests/carry_over`.
+
+`change join` ignored another `--data` in the same way, and now shares the check.

@@ -30,6 +30,13 @@ fn every_metric_that_is_named_anywhere_exists() {
     let metrics = Metrics::parse(&text);
     names.retain(|name| metrics.get(name).is_none());
     assert!(names.is_empty(), "a validator has no {names:?}");
+
+    // Bug 1946.
+    let served = text.lines().filter_map(|line| line.split(['{', ' ']).next());
+    let losses = served.filter(|name| name.ends_with("_damaged_total"));
+    for name in losses.chain(["lattice_files_missing"]) {
+        assert!(ALERTS.contains(&format!("{name} > 0")), "no alert has {name}");
+    }
 }
 
 /// The first finding of `check`, as its grade and its words.

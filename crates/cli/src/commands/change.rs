@@ -182,15 +182,12 @@ impl Accept {
         }
 
         let identity = Identity::new(new, secrets::read(&old_config.keys)?)?;
-        if let Ok(written) = Config::load_with(&self.home.join("config.toml"), |_| None) {
-            let is_its_data =
-                |it: &PathBuf| it.canonicalize().ok() == written.data.canonicalize().ok();
-            ensure!(
-                self.sockets.agree_with(&written)? && self.data.as_ref().is_none_or(is_its_data),
-                "{}/config.toml has another `listen`, `api`, `data` or `[tls]` than you gave; change \
-                 it there, and move the data directory if need be, but never delete that",
-                self.home.display()
-            );
+        let path = self.home.join("config.toml");
+        if let Ok(earlier) = Config::load_with(&path, |_| None)
+            && network::of_any_release(&earlier.genesis)?.hash() == identity.validator_set.hash()
+        {
+            let data = self.data.as_deref().zip(Some(&*earlier.data));
+            self.sockets.expect_in((&path, &earlier), data)?;
         }
         let config = Config {
             keys: std::path::absolute(&old_config.keys)?,

@@ -100,8 +100,24 @@ impl Sockets {
         Ok(self)
     }
 
-    /// Whether `config` has the addresses and the certificate that were given.
-    pub fn agree_with(&self, config: &Config) -> std::io::Result<bool> {
+    /// Fails if an earlier run wrote the configuration at `path` with other options than this one has.
+    /// `data` is the folder that this run was given, and that which the earlier one was.
+    pub fn expect_in(
+        &self,
+        (path, config): (&Path, &Config),
+        data: Option<(&Path, &Path)>,
+    ) -> anyhow::Result<()> {
+        let plain = |it: &Path| it.canonicalize().or_else(|_| std::path::absolute(it)).ok();
+        ensure!(
+            self.agree_with(config)? && data.is_none_or(|(now, then)| plain(now) == plain(then)),
+            "{} has another `listen`, `api`, `data` or `[tls]` than you gave; change it there, \
+             and move the data directory if need be, but never delete that",
+            path.display()
+        );
+        Ok(())
+    }
+
+    fn agree_with(&self, config: &Config) -> std::io::Result<bool> {
         let paths = |it: &TlsFiles| [&it.certificate, &it.key].map(|it| it.canonicalize().ok());
         Ok(self.listen.is_none_or(|it| it == config.listen)
             && self.api.is_none_or(|it| it == config.api)

@@ -153,11 +153,10 @@ impl Join {
 
     fn load(&self, path: &Path) -> anyhow::Result<Config> {
         let config = Config::load_with(path, |_| None)?;
-        ensure!(
-            self.after_lapse || self.sockets.agree_with(&config)?,
-            "{} has another `listen`, `api` or `[tls]` than you gave; change it there too",
-            path.display()
-        );
+        if !self.after_lapse {
+            self.sockets
+                .expect_in((path, &config), self.data.as_deref().zip(config.data.parent()))?;
+        }
         Ok(config)
     }
 
