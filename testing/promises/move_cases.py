@@ -3,7 +3,7 @@
 import json
 import shutil
 import socket
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from time import sleep
 from typing import Any
@@ -169,7 +169,20 @@ def moves_after_two_crossings(net: Net) -> bool:
     return moves_after_a_crossing(net, 2)
 
 
+def silent_left_addresses(net: Net) -> bool:
+    """A command finds the next epoch through the one old validator that has stayed (P118, P285; bug 1867)."""
+    begin(net, 86400)
+    net.register("a")
+    movers, ports = net.v[:3], [it.port for it in net.v[:3]]
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    move(net, movers)
+    with ExitStack() as silent:
+        for port in ports:
+            silent.enter_context(socket.create_server((net.host, port)))
+        return all(net.cli("chain", "show", "a")["code"] == 0 for _ in range(16))
+
+
 CASES = (
     *(restart_after_moves, genesis_after_more_moves, command_after_more_moves, replayed_moves),
-    *(moves_after_a_restore, moves_after_a_crossing, moves_after_two_crossings),
+    *(moves_after_a_restore, moves_after_a_crossing, moves_after_two_crossings, silent_left_addresses),
 )

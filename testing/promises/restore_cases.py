@@ -7,11 +7,11 @@ from pathlib import Path
 from time import sleep
 from typing import Callable
 
-from acts import bring_back
+from acts import bring_back, each
 from failover_cases import send_to_the_shop, standby_of
 from gateway_cases import post_line, slow_chain, stage
 from kept_mail_cases import begin, change_validators, hand_over, mailboxes, outlast, wait_until_gone
-from letter_cases import PAYMENTS, give_archive, paying
+from letter_cases import PAYMENTS, give_archive, paying, queue
 from mail_cases import is_sound
 from net import HERE, Net, Server
 from postman import Chain, sending, until
@@ -202,6 +202,78 @@ def late_archive(net: Net) -> bool:
     return "Start it again" in gateway.last_words() and "`import`" in advice
 
 
+def absent_archive(net: Net) -> bool:
+    """No archive is begun in the mount point of a disk that is away (P238; bug 1860)."""
+    begin(net)
+    gateway = Chain(net, "bank", "").gateway
+    give_archive(gateway)
+    (point := gateway.home / "archive").rename(gateway.home / "disk")
+    point.mkdir()
+    sleep(4)
+    assert gateway.process, gateway.last_words()
+    gateway.kill()
+    gateway.start()
+    assert not gateway.whole() and "not mounted" in gateway.last_words() and not any(point.iterdir())
+    (gateway.data / "archive-path").unlink()
+    gateway.start()
+    return bool(gateway.whole())
+
+
+def mail_behind_a_gap(net: Net) -> bool:
+    """A new disk's first answer has a message from an imported archive with a long gap (bugs 1862 to 1864)."""
+    begin(net, 10)
+    bank, _ = Chain(net, "bank", "", every_ms=10), Chain(net, "shop", "")
+    give_archive(bank.gateway)
+    tip, archive = bank.make(paying(0))["id"], bank.gateway.home / "archive"
+    until("it is archived", (archive / "final/0/1.json").exists)
+    shutil.copytree(archive, bank.gateway.home / "other/import")
+    for _number in range(300):
+        tip = queue(bank, tip, b"nothing")
+    wait_until_gone(net, "/v1/chains/bank/final/300")
+    bank.gateway.wipe()
+    shutil.rmtree(archive)
+    (bank.gateway.home / "other").rename(archive)
+    bank.gateway.start()
+    return PAYMENTS[0] in bank.insist("/outbox/shop?after=0").body
+
+
+def mail_below_the_tip(net: Net) -> bool:
+    """A standby's outbox has the messages of the blocks below the tip at once (P211; bug 1866)."""
+    begin(net, 86400)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    standby = standby_of(net, "bank")
+    for body in (paying(0), paying(1), b"nothing"):
+        bank.make(body)
+    bank.gateway = standby
+    return PAYMENTS[1] in bank.insist("/outbox/shop?after=0").body
+
+
+def backups_of_a_later_epoch(net: Net) -> bool:
+    """An old genesis restores a later epoch's backup, and its `mail` also after an outage (bugs 1861, 1865)."""
+    begin(net, 86400)
+    bank, _, old = Chain(net, "bank", ""), Chain(net, "shop", ""), list(net.v)
+    gateway, new = bank.gateway, change_validators(net, dict(enumerate(old)), [0, 1, 2, 3], 2)
+    gateway.wipe()
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    bring_back([gateway])
+    bank.make(paying(0))
+    until("it is filed", (gateway.data / "mail/out/1").exists)
+    gateway.copy_disk()
+    shutil.copy(old[0].home / "genesis.json", net.genesis)
+    for part, silent in (("mail", old), ("", [])):
+        gateway.wipe()
+        shutil.copytree(gateway.home / "copy" / part, gateway.data / "import" / part)
+        each(Server.pause, silent)
+        gateway.start()
+        sleep(5)
+        each(Server.resume, silent)
+        if not gateway.whole() or not (gateway.data / "imported-1").exists():
+            return False
+    gateway.kill()
+    gateway.start()
+    return bool(gateway.whole())
+
+
 def mail_after_a_pause(net: Net) -> bool:
     """A standby's outbox and inbox miss no block of its own chain that was final when they were asked (P211;
     bug 1823)."""
@@ -241,4 +313,5 @@ def closed_by_readyz(net: Net) -> bool:
 CASES = (
     *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
     *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
+    *(absent_archive, mail_behind_a_gap, mail_below_the_tip, backups_of_a_later_epoch),
 )

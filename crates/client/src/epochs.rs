@@ -325,13 +325,33 @@ impl Client {
     /// A client of the newest epoch that a quick look finds. It may be this one.
     pub async fn newest(mut self) -> Self {
         let is_closed = |info: ChangeInfo| matches!(info.phase, PhaseInfo::Closed { .. });
-        while tokio::join!(self.learn_locations(), timeout(SURVEY_PAUSE, self.glance()))
-            .1
-            .is_ok_and(|info| info.is_ok_and(is_closed))
-            && let Ok(Some(successor)) = self.successor().await
-        {
-            self = successor;
+        loop {
+            let (look, moves) = (|| timeout(SURVEY_PAUSE, self.glance()), self.locations());
+            let mut info = tokio::join!(self.learn_locations(), look()).1;
+            if !matches!(info, Ok(Ok(_))) && self.locations() != moves {
+                info = look().await;
+            }
+            if info.is_ok_and(|info| info.is_ok_and(is_closed))
+                && let Ok(Some(successor)) = self.successor().await
+            {
+                self = successor;
+            } else {
+                return self;
+            }
         }
-        self
+    }
+
+    /// Waits, through any outage, for an epoch of which a third and one say that it has not closed.
+    pub async fn wait_newest(mut self) -> Self {
+        loop {
+            match self.successor().await {
+                Ok(None) => return self,
+                Ok(Some(successor)) => self = successor,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot find the newest epoch");
+                    sleep(SURVEY_PAUSE).await;
+                }
+            }
+        }
     }
 }

@@ -11,16 +11,25 @@ use crate::{
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use lattice_protocol::{Location, MAX_VALIDATORS, Signed};
 use parking_lot::Mutex;
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// After this, a validator counts as silent.
 const PATIENCE: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 3;
+/// As many join them so often within the patience, for as long as all are silent.
+const WAVES: u32 = 4;
 const MOST_BYTES: usize = MAX_VALIDATORS << 10;
 
 /// Places to ask at, with the client whose connections lead there.
@@ -29,11 +38,18 @@ struct Source {
     query: &'static str,
     apis: Mutex<std::vec::IntoIter<String>>,
     has_failed: Notify,
+    has_answered: AtomicBool,
 }
 
 impl Source {
     fn at(apis: Vec<String>, client: Client, query: &'static str) -> Arc<Self> {
-        Arc::new(Self { client, query, apis: apis.into_iter().into(), has_failed: Notify::new() })
+        Arc::new(Self {
+            client,
+            query,
+            apis: apis.into_iter().into(),
+            has_failed: Notify::new(),
+            has_answered: false.into(),
+        })
     }
 
     fn of(client: Client, query: &'static str) -> Arc<Self> {
@@ -99,17 +115,22 @@ impl Client {
 
     /// Has an item for each answer that was taken. To be quick wins a liar no other's turn.
     fn learn_from(&self, source: Arc<Source>) -> impl Stream<Item = ()> + Unpin + Send {
-        let lane = |source: Arc<Source>| async move {
+        let lane = |(wave, source): (u32, Arc<Source>)| async move {
+            if wave > 0 {
+                sleep(PATIENCE * wave / WAVES).await;
+                (!source.has_answered.load(Relaxed)).then_some(())?;
+            }
             loop {
                 let api = source.apis.lock().next()?;
                 if self.learn_at(&source, &api).await.is_some() {
+                    source.has_answered.store(true, Relaxed);
                     return Some(());
                 }
                 source.has_failed.notify_one();
             }
         };
-        FuturesUnordered::from_iter(std::iter::repeat_n(source, ASKED_AT_ONCE).map(lane))
-            .filter_map(ready)
+        let wave = |wave| std::iter::repeat_n((wave, source.clone()), ASKED_AT_ONCE);
+        FuturesUnordered::from_iter((0..=WAVES).flat_map(wave).map(lane)).filter_map(ready)
     }
 
     async fn learn_at(&self, Source { client, query, .. }: &Source, api: &str) -> Option<()> {

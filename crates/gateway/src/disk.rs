@@ -32,7 +32,7 @@ pub enum DiskError {
     Locked(PathBuf),
     #[error(
         "the data directory {0} belongs to another chain or genesis; if its network was carried \
-         over, copy it with `lattice change gateway`"
+         over, copy it with `lattice change gateway`, and if it is from a later epoch, give that genesis"
     )]
     Foreign(PathBuf),
     #[error(
@@ -52,6 +52,10 @@ pub enum DiskError {
          folder `mail` can be imported alone"
     )]
     Nameless(PathBuf),
+    #[error(
+        "the archive {0} is gone, as when its disk is not mounted. To begin a new one there, remove {1}"
+    )]
+    ArchiveAway(PathBuf, PathBuf),
     #[error("cannot use {0}: {1}")]
     Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged. Post that block again, and name its parent")]

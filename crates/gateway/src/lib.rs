@@ -136,16 +136,21 @@ pub fn serve_through(
 }
 
 async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
-    let Config { validator_set, chain, producer, data, token, force_block, archive, senders } =
+    let Config { mut validator_set, chain, producer, data, token, force_block, archive, senders } =
         config;
     let (address, token) = (door.listener.local_addr()?, token.filter(|token| !token.is_empty()));
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    if restore::has_backup(&data) {
-        // It may be from a later epoch than the genesis.
-        let newest = client.clone().newest().await.validator_set().clone();
-        restore::import(&data, vec![validator_set.clone(), newest], &chain)?;
+    let (mut client, mut lacks_an_epoch) = (client, false);
+    if restore::has_backup(&data) || !restore::is_within(&data, &validator_set) {
+        // Either may be from a later epoch than the genesis.
+        let newest = client.clone().newest().await;
+        let known = vec![validator_set.clone(), newest.validator_set().clone()];
+        lacks_an_epoch = restore::has_backup(&data) && restore::import(&data, known, &chain)?;
+        if !restore::is_within(&data, &validator_set) {
+            (validator_set, client) = (newest.validator_set().clone(), newest);
+        }
     }
     let (folder, found) = crossing::locate(&data, &validator_set)?;
     restore::gather_deaths(&data, &folder, &found)?;
@@ -158,13 +163,24 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     };
     moves::recall(&client, &folder).await;
     tasks.spawn(moves::trace(first, client.clone()));
-    let archive = archive.map(|root| Archive::open(&root, &validator_set, &chain).map(Arc::new));
+    if lacks_an_epoch {
+        // Without those letters, the outbox would call them lost.
+        let newest = given.as_ref().unwrap_or(&client).clone().wait_newest().await;
+        restore::import(
+            &data,
+            vec![validator_set.clone(), newest.validator_set().clone()],
+            &chain,
+        )?;
+    }
+    let archive =
+        archive.map(|root| Archive::open_for(&data, &root, &validator_set, &chain).map(Arc::new));
     let (folders, key) = ((folder, archive.transpose()?), SigningKey::new(&producer));
     let given = match given {
         None => leftovers::take_up(&client, &chain, &key, &data, &folders.0).await?,
         later => later,
     };
     let gateway = open(client, chain, key, folders, None).await?;
+    gateway.disk.archive.iter().for_each(|it| it.note_in(&data));
     gateway.open_office(&data, senders).await?;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");

@@ -6,7 +6,7 @@ mod owners;
 mod tests;
 
 use crate::{
-    archive::Archive,
+    archive::{ARCHIVE_NOTE, Archive},
     crossing::{GENESIS, Twins, joined, locate},
     disk::{DiskError, at, is_a_blocks_name, lock, unsealed, vet_format},
     leftovers::entries,
@@ -32,24 +32,24 @@ pub(crate) fn has_backup(data: &Path) -> bool {
 }
 
 /// Merges the folder `import`, and then renames it. Its files are only read. The gateway's genesis is
-/// the first of the epochs that are `known`.
+/// the first of the epochs that are `known`. Returns whether some of it is of an epoch that is not.
 pub(crate) fn import(
     data: &Path,
     known: Vec<Arc<ValidatorSet>>,
     chain: &ChainName,
-) -> Result<(), DiskError> {
+) -> Result<bool, DiskError> {
     let source = data.join("import");
     vet_release(data).and_then(|()| vet_release(&source))?;
     let _locks = lock_all(data)?;
     let is_data = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        name != "token" && name != "lost+found" && !name.starts_with("import")
+        !["token", "lost+found", ARCHIVE_NOTE].contains(&&*name) && !name.starts_with("import")
     };
     let paths = Vec::from_iter(entries(&source)?.into_iter().filter(is_data));
     // A mount leaves an empty folder behind.
     if paths.is_empty() && source.is_dir() {
         tracing::warn!(folder = %source.display(), "there is no backup in it");
-        return Ok(());
+        return Ok(false);
     }
     let mut ours = Ours { known, chain };
     ours.learn(data).and_then(|()| ours.learn(&source))?;
@@ -64,7 +64,7 @@ pub(crate) fn import(
     }
     if import.has_left_out {
         tracing::warn!(folder = %source.display(), "keep the backup: the next start tries the files that were left out");
-        return Ok(());
+        return Ok(import.lacks_an_epoch);
     }
     let spent = unused(|number| data.join(format!("imported-{number}")));
     match fs::rename(&source, &spent) {
@@ -76,7 +76,15 @@ pub(crate) fn import(
             tracing::warn!(folder = %source.display(), %error, "the backup is imported, as at each start until it is removed")
         }
     }
-    Ok(())
+    Ok(false)
+}
+
+/// Whether `data` can have been begun in this epoch or an earlier one.
+pub(crate) fn is_within(data: &Path, epoch: &ValidatorSet) -> bool {
+    let owner = fs::read_to_string(data.join("owner")).unwrap_or_default();
+    owner.is_empty()
+        || folders(data).is_ok_and(|all| all.len() > 1)
+        || epoch.ancestry().any(|it| owner.contains(&it.hash().to_string()))
 }
 
 fn unused(name: impl Fn(u32) -> PathBuf) -> PathBuf {
@@ -103,6 +111,7 @@ fn set_aside(path: &Path) -> Result<(), DiskError> {
 struct Import {
     /// Another try might take that file.
     has_left_out: bool,
+    lacks_an_epoch: bool,
     /// Those within the backup, each with its place in the data directory.
     archives: Vec<(PathBuf, PathBuf)>,
 }
@@ -140,7 +149,7 @@ impl Import {
         for (from, to) in std::mem::take(&mut self.archives) {
             match Archive::open(&to, newest, ours.chain).and_then(|it| it.import(&from, newest)) {
                 Ok(true) => {}
-                Ok(false) => self.leave_out(&from, "no validator has shown its last epoch"),
+                Ok(false) => self.put_off(&from),
                 Err(error) => self.leave_out(&from, &error.to_string()),
             }
         }
@@ -156,7 +165,7 @@ impl Import {
             for path in entries(&source.join(folder))?.into_iter().filter(|it| !it.is_dir()) {
                 match if_readable(is_own_mail(&path, &ours.known, ours.chain))? {
                     Some(true) => verified.push((path, target.join(folder))),
-                    Some(false) => self.leave_out(&path, "no validator has shown its epoch"),
+                    Some(false) => self.put_off(&path),
                     None => self.leave_out(&path, "it cannot be read"),
                 }
             }
@@ -165,6 +174,11 @@ impl Import {
         self.merge(those(source, &["unproven", OFFERED]), target)?;
         let mailboxes = [entries(&source.join("mailboxes"))?, those(source, &["mailbox"])];
         self.merge(mailboxes.concat(), &target.join(OFFERED))
+    }
+
+    fn put_off(&mut self, path: &Path) {
+        self.lacks_an_epoch = true;
+        self.leave_out(path, "no validator has shown its epoch");
     }
 
     fn leave_out(&mut self, path: &Path, why: &str) {

@@ -110,7 +110,7 @@ impl Sockets {
         let plain = |it: &Path| it.canonicalize().or_else(|_| std::path::absolute(it)).ok();
         ensure!(
             self.agree_with(config)? && data.is_none_or(|(now, then)| plain(now) == plain(then)),
-            "{} has another `listen`, `api`, `data` or `[tls]` than you gave; change it there, \
+            "{} has another `listen`, `api`, `data` or `[tls]` than you gave; change it there too, \
              and move the data directory if need be, but never delete that",
             path.display()
         );

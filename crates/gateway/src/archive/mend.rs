@@ -23,7 +23,7 @@ impl Gateway {
         while !archive.numbers.lock().is_listed {
             sleep(Duration::from_millis(50)).await;
         }
-        tokio::join!(self.keep_checking(archive), self.import_archive()).0
+        tokio::join!(self.keep_checking(archive), self.import_archive(archive)).0
     }
 
     /// Returns once another folder has taken the archive's place. Only a start can claim that one.
@@ -32,21 +32,26 @@ impl Gateway {
         loop {
             sleep(Duration::from_secs(1)).await;
             let archive = archive.clone();
-            if let Err(error @ DiskError::Replaced(_)) =
-                blocking(move || archive.is_in_place()).await
+            // While its disk is only away, the blocks stay queued. One that is back may have left the lock stale.
+            let is_there = |it: &Archive| std::fs::read(it.root.join("owner")).is_ok();
+            if let Some(Err(error)) =
+                blocking(move || is_there(&archive).then(|| archive.is_in_place())).await
             {
                 return error;
             }
         }
     }
 
-    async fn import_archive(&self) {
+    async fn import_archive(&self, archive: &Archive) {
         let mut pause = RETRY;
-        while self
-            .in_archive(|it, network| it.import(&it.root.join("import"), network).map(Some))
-            .await
-            .is_err()
-        {
+        loop {
+            let tried = self
+                .in_archive(|it, network| it.import(&it.root.join("import"), network).map(Some))
+                .await;
+            archive.is_imported.send_replace(true);
+            if tried.is_ok() {
+                return;
+            }
             sleep(pause).await;
             pause = HOUR.min(2 * pause);
         }
@@ -122,7 +127,14 @@ impl Archive {
         let mut unread = Unread::default();
         let lock = self.lock.try_clone().map_err(at(&self.root))?;
         let (chain, readers) = (self.chain.clone(), self.readers.clone());
-        let source = Self { root, chain, numbers: Default::default(), readers, lock };
+        let source = Self {
+            root,
+            chain,
+            numbers: Default::default(),
+            readers,
+            lock,
+            is_imported: Default::default(),
+        };
         for id in unread.names::<BlockId>(&source.root.join("blocks")) {
             if let Some((header, _)) = unread.or_default(source.block(id))
                 && header.chain == self.chain

@@ -17,7 +17,10 @@ mod reads;
 
 pub(crate) use reads::or_network;
 
-use crate::disk::{DiskError, at, claim};
+use crate::{
+    disk::{DiskError, at, claim},
+    leftovers::entries,
+};
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet, format};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -27,10 +30,13 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 /// Reads that are verified at once. More wait their turn.
 const READERS: usize = 4;
+
+/// The file in the data directory that has the path of the last archive.
+pub(crate) const ARCHIVE_NOTE: &str = "archive-path";
 
 const WHOLE: &str = "json";
 const ALONE: &str = "alone.json";
@@ -42,6 +48,8 @@ pub(crate) struct Archive {
     numbers: Mutex<Numbers>,
     readers: Arc<Semaphore>,
     lock: File,
+    /// Whether the folder `import` has been read. Each further try is told too.
+    pub is_imported: watch::Sender<bool>,
 }
 
 /// It decides what is fetched, and no answer.
@@ -64,7 +72,42 @@ struct Kept {
     proof: Option<Proof>,
 }
 
+fn spelling(root: &Path) -> Vec<u8> {
+    let plain = PathBuf::from_iter(std::path::absolute(root).unwrap_or_default().components());
+    plain.into_os_string().into_encoded_bytes()
+}
+
 impl Archive {
+    /// Refuses an empty mount point, in which blocks would be hidden once the disk is back.
+    pub fn open_for(
+        data: &Path,
+        root: &Path,
+        network: &ValidatorSet,
+        chain: &ChainName,
+    ) -> Result<Self, DiskError> {
+        let note = data.join(ARCHIVE_NOTE);
+        if fs::read(&note).is_ok_and(|it| it == spelling(root)) && entries(root)?.is_empty() {
+            return Err(DiskError::ArchiveAway(root.into(), note));
+        }
+        Self::open(root, network, chain)
+    }
+
+    /// A full disk must not stop the start, and the next one tries again.
+    pub fn note_in(&self, data: &Path) {
+        _ = lattice_files::replace(
+            &data.join(ARCHIVE_NOTE),
+            &spelling(&self.root),
+            lattice_files::PRIVATE,
+        );
+    }
+
+    /// The highest number below this one whose bundle is here.
+    pub fn last_below(&self, number: u64) -> Option<u64> {
+        let Numbers { done, lost, .. } = &*self.numbers.lock();
+        let below = done.iter().map(|it| it.start..it.end.min(number)).filter(|it| !it.is_empty());
+        below.filter_map(|range| Some(lost.gaps(&range).last()?.end - 1)).max()
+    }
+
     pub fn open(root: &Path, network: &ValidatorSet, chain: &ChainName) -> Result<Self, DiskError> {
         fs::create_dir_all(root).map_err(at(root))?;
         let first = network.ancestry().last().unwrap_or(network).hash();
@@ -75,7 +118,14 @@ impl Archive {
         })?;
         lattice_files::make_folder(&root.join("final")).map_err(at(root))?;
         let (numbers, readers) = (Mutex::default(), Semaphore::new(READERS).into());
-        Ok(Self { root: root.into(), chain: chain.clone(), numbers, readers, lock })
+        Ok(Self {
+            root: root.into(),
+            chain: chain.clone(),
+            numbers,
+            readers,
+            lock,
+            is_imported: Default::default(),
+        })
     }
 
     /// Keeps a block that is final, or may be.

@@ -86,14 +86,30 @@ impl Gateway {
             let held = self.office.held.borrow();
             (held.number, held.mailbox.clone())
         };
-        tokio::join!(self.keep_later(number), self.keep_lacking(number, &mailbox)).0
+        self.office.change(|held| (held.whole, held.is_past_whole) = (number, false));
+        tokio::join!(self.keep_later(number), self.keep_past(number, &mailbox)).0
+    }
+
+    /// An archive may bring more with each try at its import.
+    async fn keep_past(&self, last: u64, mailbox: &Mailbox) {
+        let mut imports = self.disk.archive.as_ref().map(|it| it.is_imported.subscribe());
+        loop {
+            let is_imported = imports.as_mut().is_none_or(|it| *it.borrow_and_update());
+            self.keep_lacking(last, mailbox).await;
+            self.office.change(|held| held.is_past_whole = is_imported);
+            let Some(imports) = &mut imports else { return };
+            _ = imports.changed().await;
+        }
     }
 
     async fn keep_later(&self, mut whole: u64) -> Infallible {
         loop {
             let tip = self.tip_above(whole).await;
             if self.keep_all(whole + 1, tip, |_, _| false).await {
-                self.office.change(|held| held.seen.retain(|number| *number > tip));
+                self.office.change(|held| {
+                    held.seen.retain(|number| *number > tip);
+                    held.whole = tip;
+                });
                 whole = tip;
             }
         }
@@ -177,10 +193,20 @@ impl Gateway {
         mut is_enough: impl FnMut(u64, Option<Mailbox>) -> bool,
     ) -> bool {
         let keep = |number| self.keep_any(number).map_ok(move |kept| (number, kept));
-        let mut all = stream::iter((first..=last).rev()).map(keep).buffered(PEERS_AT_ONCE);
+        let down_from =
+            |last: u64| stream::iter((first..=last).rev()).map(keep).buffered(PEERS_AT_ONCE);
+        let (mut all, mut reached) = (down_from(last), last + 1);
         let (mut is_whole, mut gone_in_a_row) = (true, 0);
-        // Only blocks that were on their way together can expire out of order.
-        while gone_in_a_row <= window(1) {
+        loop {
+            // Only blocks that were on their way together can expire out of order. An archive may have any gap.
+            if gone_in_a_row > window(1) {
+                let Some(next) = self.disk.archive.as_ref().and_then(|it| it.last_below(reached))
+                else {
+                    break;
+                };
+                (all, reached, gone_in_a_row) = (down_from(next), next + 1, 0);
+            }
+            reached -= 1;
             match all.next().await {
                 Some(Ok((number, (true, before)))) if !is_enough(number, before.clone()) => {
                     gone_in_a_row = 0

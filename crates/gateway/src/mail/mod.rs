@@ -100,6 +100,10 @@ struct Held {
     offered: Vec<Mailbox>,
     /// Recent blocks that are kept, whether or not they have letters.
     seen: BTreeSet<u64>,
+    /// The blocks from this start up to this number are kept or gone for good.
+    whole: u64,
+    /// So are those before the start whose messages are untaken.
+    is_past_whole: bool,
     /// Blocks that may be final, whose envelopes wait for a proof.
     unproven: BTreeSet<(u64, BlockId)>,
     /// By their senders.

@@ -1,6 +1,7 @@
 //! The chain's own letters, for a receiver that can no longer get them from the validators.
 
 use super::{
+    Held,
     keep::{PAUSE, PEERS_AT_ONCE},
     store::Origin,
 };
@@ -13,7 +14,7 @@ use lattice_http::{
     server::{Binary, Path, Query, send},
 };
 use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Silence, Source};
-use lattice_protocol::{ChainName, encode};
+use lattice_protocol::{ChainName, Proof, encode};
 use serde::Deserialize;
 use std::{convert::Infallible, ops::Range, sync::Arc};
 use tokio::time::{sleep, timeout};
@@ -87,6 +88,50 @@ impl Outbox<'_> {
         Ok(silence)
     }
 
+    /// From what is on disk now, or else from the validators.
+    async fn at_hand(
+        &self,
+        tip: &Proof,
+        after: Option<u64>,
+        sent: u64,
+    ) -> Result<Option<Letter>, Problem> {
+        let first = after.unwrap_or(0);
+        let letter = self.kept(first, EXPORTED_BYTES).await?;
+        let begins_there =
+            |letter: &Letter| after.is_none_or(|after| letter.numbers().start == after);
+        if first >= sent || letter.as_ref().is_some_and(begins_there) {
+            return Ok(letter);
+        }
+        let fetched = self.0.questions.client.letter_with(tip, self.1, first).await?;
+        Ok(fetched.map(|letter| letter.only(first..u64::MAX)).or(letter))
+    }
+
+    /// A receiver skips what a letter passes over, so it does that only once the gateway has looked everywhere.
+    async fn find(
+        &self,
+        tip: &Proof,
+        after: Option<u64>,
+        sent: u64,
+    ) -> Result<Option<Letter>, Problem> {
+        let (Self(gateway, to), first) = (self, after.unwrap_or(0));
+        let has_looked = |it: &Held| it.is_past_whole && it.whole >= tip.header.number;
+        let mut held = gateway.office.held.subscribe();
+        let letter = self.at_hand(tip, after, sent).await?;
+        let Range { start, end } = letter.as_ref().map_or(sent..sent, Letter::numbers);
+        let is_short = end < sent && self.files(end).is_none_or(|(next, _)| next > end);
+        if start <= first && !is_short {
+            return Ok(letter);
+        }
+        if timeout(5 * PAUSE, held.wait_for(has_looked)).await.is_ok() {
+            gateway.prove_all().await?;
+            return self.at_hand(tip, after, sent).await;
+        }
+        if start <= first || after.is_none() && gateway.received_by(to).await >= Some(start) {
+            return Ok(letter);
+        }
+        Err(Code::Unavailable.because("the gateway is still looking for those messages"))
+    }
+
     async fn export(&self, after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
         gateway.make_current().await?;
@@ -102,21 +147,15 @@ impl Outbox<'_> {
         };
         let (tip, _) = tokio::try_join!(tip, gateway.relay_time(0))?;
         let Some(tip) = tip.filter(|it| it.header.mail.is_some()) else { return Ok(None) };
-        // A post is answered before its block's letters are filed. Without them the letter is only shorter.
+        // A post is answered before its block's letters are filed.
         _ = timeout(2 * PAUSE, gateway.keep_tip(number)).await;
         let mailbox = gateway.mailbox_of(tip.header.tip()).await?;
         let finality = Finality::of_block(tip.clone());
         let Some(source) = mailbox.source(to, finality.clone()) else {
             return Ok(Some(encode(&self.silence(Silence { finality, mailbox }).await?)));
         };
-        let (first, sent) = (after.unwrap_or(0), source.sent());
-        let mut letter = self.kept(first, EXPORTED_BYTES).await?;
-        let begins_there =
-            |letter: &Letter| after.is_none_or(|after| letter.numbers().start == after);
-        if first < sent && !letter.as_ref().is_some_and(begins_there) {
-            let fetched = client.letter_with(&tip, to, first).await?;
-            letter = fetched.map(|letter| letter.only(first..u64::MAX)).or(letter);
-        }
+        let sent = source.sent();
+        let letter = self.find(&tip, after, sent).await?;
         let letter = letter.or_else(|| Letter::join([], &source, sent..sent).ok());
         match letter {
             Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => {
