@@ -52,10 +52,11 @@ pub(super) struct Asked {
 }
 
 impl Asked {
-    pub fn is_met_by(self, header: &Header) -> bool {
+    pub fn is_met_by(&self, header: &Header) -> bool {
         let Some(mail) = &header.mail else { return false };
         let has_its_time = self.mailbox.time_ms == mail.time_ms;
-        let has_its_rows = Mailbox { time_ms: mail.time_ms, ..self.mailbox }.root() == mail.mailbox;
+        let has_its_rows =
+            Mailbox { time_ms: mail.time_ms, ..self.mailbox.clone() }.root() == mail.mailbox;
         let is_met = |wish: &Wish| (has_its_time || !wish.time) && (has_its_rows || !wish.take);
         self.wishes.iter().all(is_met) && self.body == mail.body
     }
