@@ -59,11 +59,13 @@ pub struct Tree {
     /// The chains whose [stamps](super::stamps) rest on one peer's word.
     pub doubted: BTreeSet<ChainName>,
     nodes: BTreeMap<Digest, Node>,
+    /// The highest block that was needed and had no room, since the tip last moved.
+    spilled: u64,
 }
 
 impl Tree {
     pub fn new(tip: Tip) -> Self {
-        Self { tip, doubted: BTreeSet::new(), nodes: BTreeMap::new() }
+        Self { tip, doubted: BTreeSet::new(), nodes: BTreeMap::new(), spilled: 0 }
     }
 
     pub fn get(&self, digest: &Digest) -> Option<&Node> {
@@ -94,10 +96,14 @@ impl Tree {
         ended.for_each(|node| node.check = Check::Due);
     }
 
+    fn near(&self) -> u64 {
+        self.tip.height() + 2 * UNFINALIZED_VIEWS
+    }
+
     /// Keeps the tree within its bounds. What the next finalization could need is never given up,
     /// or it would be fetched and given up in turn for ever. Voters keep that part short.
     pub fn trim(&mut self) {
-        let near = self.tip.height() + 2 * UNFINALIZED_VIEWS;
+        let near = self.near();
         let mut bytes: usize = self.nodes.values().map(|node| node.block.bytes.len()).sum();
         while self.nodes.len() > MAX_BLOCKS || bytes > MAX_BYTES {
             let is_spare = |node: &&Node| {
@@ -107,6 +113,9 @@ impl Tree {
             let spare = self.nodes.values().filter(is_spare);
             let Some(oldest) = spare.min_by_key(|node| node.block.header.view) else { break };
             let digest = oldest.block.digest;
+            if oldest.needed {
+                self.spilled = self.spilled.max(oldest.block.header.height);
+            }
             bytes -= oldest.block.bytes.len();
             self.nodes.remove(&digest);
         }
@@ -146,7 +155,11 @@ impl Tree {
             if height.is_some_and(|height| height <= self.tip.height()) {
                 return ImportStep::Past;
             }
-            let Some(node) = self.nodes.get_mut(&at) else { return ImportStep::Fetch(at, height) };
+            let Some(node) = self.nodes.get_mut(&at) else {
+                // It would only be given up again, and its disk gives it back at once.
+                let has_no_room = height.is_some_and(|it| self.near() < it && it <= self.spilled);
+                return if has_no_room { ImportStep::Wait } else { ImportStep::Fetch(at, height) };
+            };
             if matches!(node.check, Check::Invalid) {
                 return ImportStep::Invalid;
             }
@@ -221,6 +234,26 @@ mod tests {
         let digest = block.digest;
         tree.insert(block).check = Check::Valid(outcome);
         digest
+    }
+
+    /// Bug 1965.
+    #[test]
+    fn an_ancestor_that_had_no_room_is_not_fetched_again_until_the_tip_moves() {
+        let net = Net::new(4, 1);
+        let (pool, mut state) = (Pool::new(net.validator_set.clone()), Arc::new(net.state.clone()));
+        let first = state.clone();
+        let tip = || Tip { state: first.clone(), digest: Digest::ZERO, finality_certificate: None };
+        let (mut tree, mut head) = (Tree::new(tip()), Digest::ZERO);
+        for view in 1..=MAX_BLOCKS as u64 + 1 {
+            let (block, outcome) = Block::build(&pool, (head, &state), view, 0);
+            (head, state) = (block.digest, outcome.state);
+            tree.insert(block);
+        }
+        tree.step(head);
+        tree.trim();
+        assert!(matches!(tree.step(head), ImportStep::Wait));
+        tree.move_to(tip());
+        assert!(matches!(tree.step(head), ImportStep::Fetch(..)));
     }
 
     #[test]
