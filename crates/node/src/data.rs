@@ -10,6 +10,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -51,7 +52,34 @@ pub struct History {
     own: Vec<String>,
 }
 
+/// A process runs one validator.
+static RUNNING: OnceLock<Arc<History>> = OnceLock::new();
+
+fn unless_displaced() -> std::io::Result<()> {
+    match RUNNING.get().is_some_and(|history| history.is_displaced()) {
+        true => Err(std::io::Error::other("another disk has taken the data directory's place")),
+        false => Ok(()),
+    }
+}
+
+/// Writes a running validator's file that belongs to no store.
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    unless_displaced()?;
+    lattice_files::replace(path, bytes, lattice_files::PUBLIC)
+}
+
+/// Removes such a file.
+pub(crate) fn remove(path: &Path) -> std::io::Result<()> {
+    unless_displaced()?;
+    fs::remove_file(path)
+}
+
 impl History {
+    /// From now on this process writes and removes no file of a disk that displaces this one.
+    pub(crate) fn guard(self: &Arc<Self>) {
+        _ = RUNNING.set(self.clone());
+    }
+
     /// Whether the path now leads to another disk's data, which must not be touched.
     pub fn is_displaced(&self) -> bool {
         !starts_in(&self.path).is_subset(&self.starts)

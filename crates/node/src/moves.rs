@@ -6,7 +6,6 @@
 
 use crate::Config;
 use lattice_client::{Client, blocking};
-use lattice_files as files;
 use lattice_net::Links;
 use lattice_protocol::{Genesis, PhaseInfo, Signed, ValidatorSet};
 use lattice_validator::Handle;
@@ -29,7 +28,7 @@ fn read<T: DeserializeOwned + Default>(path: &Path) -> T {
 }
 
 async fn write(path: PathBuf, all: impl Serialize + Send + 'static) -> bool {
-    blocking(move || files::replace(&path, &serde_json::to_vec(&all)?, files::PUBLIC)).await.is_ok()
+    blocking(move || crate::data::write(&path, &serde_json::to_vec(&all)?)).await.is_ok()
 }
 
 impl Config {

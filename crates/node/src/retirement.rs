@@ -28,7 +28,7 @@ pub(crate) const COPIED: &str = "copied-by";
 pub(crate) const DISCHARGED: &str = "discharged";
 
 pub(crate) fn note_discharge(data: &Path, genesis: Digest) -> std::io::Result<()> {
-    files::replace(&data.join(DISCHARGED), format!("{genesis}\n").as_bytes(), files::PUBLIC)
+    crate::data::write(&data.join(DISCHARGED), format!("{genesis}\n").as_bytes())
 }
 
 async fn is_discharged(validator: &Handle, data: &Path) -> bool {
@@ -96,7 +96,7 @@ async fn wait_until_copied(validator: &Handle, data: &Path, is_due: impl Fn() ->
             && heir.has_inherited().await
         {
             // Without the note it only asks again after a restart.
-            _ = blocking(move || files::replace(&path, text.as_bytes(), files::PUBLIC)).await;
+            _ = blocking(move || crate::data::write(&path, text.as_bytes())).await;
             return;
         }
         overdue += u64::from(is_due());
@@ -136,7 +136,7 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
     };
     loop {
         let (path, json) = (mark(data, validator_set.hash()), json.clone());
-        match blocking(move || files::replace(&path, &json, files::PUBLIC)).await {
+        match blocking(move || crate::data::write(&path, &json)).await {
             Ok(()) => return,
             Err(error) => tracing::warn!(%error, "cannot note that this epoch has retired"),
         }

@@ -237,7 +237,7 @@ impl Keeper {
             },
         };
         let path = self.folder.join(root.to_string());
-        let written = blocking(move || files::replace(&path, &encode(&mailbox), files::PUBLIC));
+        let written = blocking(move || crate::data::write(&path, &encode(&mailbox)));
         written.await.map(|()| Standing::Kept).map_err(|error| Code::Unavailable.because(error))
     }
 
@@ -292,7 +292,7 @@ impl Keeper {
             for file in files_in(folder) {
                 let is_unfinished = file.path().extension() == Some(files::UNFINISHED.as_ref());
                 if root_of(&file).map_or(is_unfinished, |root| !tips.contains_key(&root)) {
-                    _ = fs::remove_file(file.path());
+                    _ = crate::data::remove(&file.path());
                 }
             }
         })

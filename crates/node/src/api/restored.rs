@@ -2,7 +2,6 @@
 
 use super::Api;
 use lattice_client::blocking;
-use lattice_files as files;
 use parking_lot::Mutex;
 use std::{
     path::{Path, PathBuf},
@@ -51,11 +50,10 @@ pub async fn mark(api: Weak<Api>, data: PathBuf) {
         let path = data.join(MARK);
         if api.is_restored() {
             // One that stays only has the next start wait without a limit.
-            return blocking(move || _ = std::fs::remove_file(path)).await;
+            return blocking(move || _ = crate::data::remove(&path)).await;
         }
         if api.validator.status().repair.had_lost_data {
-            blocking(move || path.exists() || files::replace(&path, b"", files::PUBLIC).is_ok())
-                .await;
+            blocking(move || path.exists() || crate::data::write(&path, b"").is_ok()).await;
         }
         drop(api);
         tokio::time::sleep(PAUSE).await;

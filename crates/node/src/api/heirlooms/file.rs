@@ -115,7 +115,7 @@ impl Keeper {
         if !heirlooms.are_written() {
             let kept = heirlooms.kept.lock().clone();
             let (parts, json) = (Parts::of(&kept), serde_json::to_vec(&kept)?);
-            let write = move || files::replace(&path, &json, files::PUBLIC).map(|()| json);
+            let write = move || crate::data::write(&path, &json).map(|()| json);
             self.seen = Some(blocking(write).await?);
             *heirlooms.on_disk.lock() = Some(parts);
         }
