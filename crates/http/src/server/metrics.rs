@@ -49,14 +49,15 @@ impl DiskMetrics {
     pub fn watch(folder: PathBuf) -> Self {
         let newest = Arc::new(Mutex::new(lattice_files::space(&folder).ok()));
         let watched = Arc::downgrade(&newest);
-        thread::spawn(move || {
+        let started = thread::Builder::new().spawn(move || {
             while let Some(newest) = watched.upgrade() {
                 thread::sleep(MEASURE_EVERY);
                 let space = lattice_files::space(&folder).ok();
                 *newest.lock() = space;
             }
         });
-        Self(newest)
+        // No figure is better than one that goes stale.
+        Self(if started.is_ok() { newest } else { Arc::default() })
     }
 
     pub fn text(&self) -> String {
