@@ -131,7 +131,7 @@ def cut_time_spares_a_queue(net: Net) -> bool:
 def spared_queue(net: Net) -> bool:
     """Lower limits drop no block beyond the window, and `--from` makes room in a full quota (bug 303)."""
     held = against_a_queue(net, [("registrar", "limits --bundle-bytes 4", FINAL)], 30, 1)
-    net.register("idle", "--module-quota", 250_000, module=padded(net, "first.wat", 60_000))
+    net.register("idle", "--module-quota", 250_000, module=padded(net, "first.wat", 100_000))
     order(net, "idle", "owner", f"upgrade {padded(net, 'second.wat', 100_001)}")
     # Bugs 1570 and 1576: a rejected upgrade gives no other order.
     before = net.cli("chain", "show", "idle")["got"]

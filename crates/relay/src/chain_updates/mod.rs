@@ -120,6 +120,15 @@ impl State {
         uploaded + rules.iter().map(|new| new.rules.module.len() as u64).sum::<u64>()
     }
 
+    /// Whether it names the rules that the chain has already, which nobody need admit or prepare again.
+    fn repeats_rules(&self, chain_update: &ChainUpdate) -> bool {
+        let ChainUpdate::UpgradeToStored { chain, module, limits, .. } = chain_update else {
+            return false;
+        };
+        let mut schedule = self.chain(chain).into_iter().flat_map(Chain::schedule);
+        schedule.any(|(_, kept)| (kept.module_hash, kept.rules.limits) == (*module, *limits))
+    }
+
     /// The costly part. Returns the rules that the chain update brings.
     fn admitted(&self, chain_update: &ChainUpdate) -> Result<Vec<Arc<Registered>>, Rejection> {
         let mut rules = self.new_rules(chain_update);
@@ -238,7 +247,9 @@ impl Draft<'_> {
         };
         used.bytes += bytes;
         used.admitted_bytes += admission_bytes;
-        self.state.charge(chain_update, CHAIN_UPDATE_FEE_BYTES + bytes as u64 + admission_bytes);
+        let is_paid = self.validator_set.has_version(3) && self.state.repeats_rules(chain_update);
+        let module_bytes = if is_paid { 0 } else { admission_bytes };
+        self.state.charge(chain_update, CHAIN_UPDATE_FEE_BYTES + bytes as u64 + module_bytes);
         self.events.extend(match admitted {
             Ok(admitted) => self.state.obey(self.validator_set, chain_update, admitted),
             Err(why) => Some(Event::ChainUpdateFailed {
