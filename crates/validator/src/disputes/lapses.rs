@@ -12,6 +12,8 @@ use std::{collections::BTreeSet, sync::Arc};
 pub const INQUIRY_DUE_MS: u64 = 36_000;
 /// The same for the fetch of a trial's bundle.
 const TRIAL_DUE_MS: u64 = 60_000;
+/// A split block waits this long for absent validators, and still ends within the minute.
+const SPLIT_MS: u64 = 40_000;
 
 #[derive(Default)]
 pub struct Timekeeper {
@@ -24,7 +26,9 @@ impl Timekeeper {
     pub fn reconcile(&mut self, ctx: &mut Context) {
         let state = ctx.state.clone();
         ctx.found_late.retain(|&serial| state.pending_at(serial).is_some());
-        let blocks = ctx.found_late.iter().filter_map(|&serial| state.pending_at(serial));
+        let split = state.called_late().filter(|block| is_split(ctx, block));
+        let split = BTreeSet::from_iter(split.map(|block| block.serial));
+        let blocks = ctx.found_late.union(&split).filter_map(|&serial| state.pending_at(serial));
         let owed = blocks.filter(|block| state.may_lapse(block) && !block.late.contains(ctx.me));
         let serials = Vec::from_iter(owed.map(|block| block.serial).take(MAX_LATE));
         // As with votes, a leader keeps only our newest statement.
@@ -37,6 +41,20 @@ impl Timekeeper {
             (self.sent, self.sent_at) = (serials, ctx.now);
         }
     }
+}
+
+/// Whether this validator has finished the block in time, but too few are left who could do the same.
+/// It then gives way and calls the block late too, or neither side would ever be enough. While the liars
+/// and the absent are a third together, as many honest validators have found it late as any lapse needs.
+fn is_split(ctx: &Context, block: &Pending) -> bool {
+    let thresholds = ctx.thresholds();
+    let is_absent = |&one: &_| !block.late.contains(one) && !ctx.peers.is_present(one);
+    let absent = || thresholds.indices().filter(|&one| one != ctx.me).filter(is_absent).count();
+    ctx.state.age_ms(block) >= SPLIT_MS
+        && block.late.len() > thresholds.faulty()
+        && ctx.signer.recall(block.id).is_some()
+        && !ctx.is_overloaded()
+        && block.late.len() + absent().min(thresholds.faulty()) >= thresholds.two_thirds()
 }
 
 /// The check of a block that somebody has called late. It lapses only once two thirds have run it.

@@ -241,10 +241,15 @@ fn a_block_that_no_machine_can_compile_ends_in_time() {
 
 /// The three liars are silent, and only `quick` of the seven others can finish the block.
 fn split_ending(quick: ValidatorIndex) -> Option<RulingKind> {
+    split_ending_without(3, quick)
+}
+
+/// The same, but only so many of the liars are down. The others withhold only their approvals.
+fn split_ending_without(down: ValidatorIndex, quick: ValidatorIndex) -> Option<RulingKind> {
     let (defects, mut ending) = (vec![(HOSTILE, Defect::EndlessFrom(3 + quick))], None);
     simulate(&Setup { defects, ..setup(10, &[BackInvalid, NoShow]) }, async |world| {
         let split = plant(world, &[(None, DECLARED_MS as u64)]).await.remove(0);
-        (0..3).for_each(|liar| world.machine(liar).crash());
+        (0..down).for_each(|liar| world.machine(liar).crash());
         world.run_for(PROMISED_WAIT_MS).await;
         ending = world.checker().ending(split.id()).flatten();
     })
@@ -257,10 +262,21 @@ fn a_block_that_a_third_and_one_can_finish_is_final() {
     assert_eq!(split_ending(4), Some(RulingKind::Final));
 }
 
+/// Bug 380.
 #[test]
-#[should_panic(expected = "it is still pending")] // Open bug 380.
 fn a_block_that_fewer_can_finish_ends_in_time_too() {
     assert!(split_ending(1).is_some(), "it is still pending");
+}
+
+#[test]
+fn a_block_that_just_too_few_can_finish_lapses() {
+    assert_eq!(split_ending(3), Some(RulingKind::Lapsed));
+}
+
+#[test]
+#[should_panic(expected = "it is still pending")] // Open bug 380.
+fn a_block_that_few_can_finish_ends_in_time_although_the_liars_stay_up() {
+    assert!(split_ending_without(0, 1).is_some(), "it is still pending");
 }
 
 /// The trial outlasts the time for which chunks are kept after a ruling.
