@@ -674,14 +674,14 @@ A model that wrote none of them read every test that lost or changed a line, up 
 | `mail_answers` | **Milder.** The same body in another envelope gets 200 where it got 409, even if it takes other messages. A repeat needs that (P114), and another head still gets 409. | That is [bug 1587](bug-1587-another-envelope.md). A post that takes other messages needs an expected failure. |
 | Three planted stalls | Their limits are the same, but **the bugs are easier to find.** One strikes after 2 s and not 5. Two also remove the hurry, while their control keeps it, so a find may be due to that removal alone. One was replayed by hand, and was not. The other is still not found. | Remove the hurry from their control too. |
 | `a_large_snapshot_arrives_over_a_thin_link` has relay blocks of 3 s, and was first committed with 20 ms | Size, link and limit are the same, but the pace is **milder,** and no reason is recorded. The older test keeps 20 ms. | Restore the pace, or record why it was wrong. |
-| `spared_queue` makes room by a second command, with a smaller first module | Milder than its first form, since bug 1570's fix took that convenience out. Stricter on rejected upgrades. | |
+| `spared_queue` makes room by a second command, with a smaller first module | Milder than its first form, since bug 1570's fix took that convenience out. Stricter on rejected upgrades. | The first module has its size back, which showed [bug 1980](bug-1980-making-room-was-charged-as-a-module.md). |
 | `liars_and_slow_machines_get_no_honest_chain_suspended` | As strict, as three tests. The old run keeps every check except that it reaches six callers, and two new runs must reach them. | |
 | The rule `errors` | Stricter: 429 and 503 never do for a final block's repeat. It excuses 500 only for such a repeat, within 15 s of an outage or of any trouble at that gateway. | |
 | The drill's retirement | As strict. Exits are still collected before the switch-off, and the audit's rules are the same. | |
 | `a_fifth_validator_joins…` | Stricter. The wrong `--api` is refused in the same words, now in the newcomer's stopped home, and a second join is refused too. | |
 | `no_flipped_bit_is_believed` | As strict. Each flip must leave an empty queue, and exactly that gap. P234 changed with it. | |
 | `blackouts` waits for `synced`, and not for `/readyz` | As strict on voting and on data, within the same 60 s. `/readyz` now means more. Nobody had recorded this change. | |
-| `ten_blocks_a_second_catch_up…` plays 90 s, and was first committed with 60 | Milder than that first form, which no promise backs. A chain that falls behind still fails. It bounds only the last block's wait. | Also demand 60 s of every block. |
+| `ten_blocks_a_second_catch_up…` plays 90 s, and was first committed with 60 | Milder than that first form, which no promise backs. A chain that falls behind still fails. It bounds only the last block's wait. | It now also demands that all 900 blocks are final within 60 s. |
 | The checker allows a first epoch's beacon of height 0 under version 3 | As strict. A successor's is checked as before. | |
 | The expected failures of bugs 49, 1150, 1182 and 1320 | Each went with a fix. 1150's is for version 3, and a test pins the rest. The rests of 49 and 1320 have new ones. | |
 | `crossings`, `crowds`, `every_order`, `upgrade`, `current_inbox`, `proxies_end_a_delivery…`, `chain_check_gives_no_time…` | Stricter. | |

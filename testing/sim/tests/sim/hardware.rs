@@ -69,4 +69,6 @@ fn ten_blocks_a_second_catch_up_after_an_outage_over_long_round_trips() {
     let figures = measure(&Script::parse(text).unwrap().plan(100, 3).unwrap()).unwrap();
     let last = figures.journeys.iter().max_by_key(|it| it.made_ms).unwrap();
     assert!(last.final_ms.is_some_and(|ms| ms < last.made_ms + 6000), "{figures}");
+    let waits_ms = figures.waits_ms();
+    assert!(waits_ms.len() == 900 && waits_ms[899] < 60_000, "{figures}");
 }
