@@ -71,3 +71,13 @@ A lower threshold gives liars the same power over a healthy chain, since the pro
 `a_block_stays_while_all_honest_backers_are_busy_although_half_of_its_group_are_lax`, in `client/src/deliver/tests/holding.rs`, is expected to fail.
 
 On real processes, `scenarios/attacks/lax-backers.toml` passed once on five cores, with a longest wait of 13.5 s. It is too mild to show the bug.
+
+## A lower threshold on evidence, which was left out
+
+In [this trial](../experiments/lax-backers/README.md), over a quarter of busy backers hold a block, for 30 s after an ancestor was seen to be saved for 10 s and not final. Each figure is one simulated run on 57e10ceb.
+Among 61 validators with a lax third, the longest wait from acceptance fell from 35 to 28 s. In `first-burst-lax` it went from 40 to 39 s.
+
+Neither run broke the 60 s without it. And liars have over a quarter of most groups, and can make blocks take 20 s with a flood of disputes. They could then hold those chains to one block in 20 s, on true machines.
+
+The expected failure also conflicts with `a_block_leaves_once_enough_have_room…`, which demands that the block leaves on the very same answers.
+A rule could pass both only because the three backers that are asked first happen to be honest there.

@@ -10,4 +10,6 @@ A chain's debt drains by a byte in each millisecond, so it held up the next uplo
 **The fix.** From version 3 on, an order that names rules which the chain has already pays only for itself. It still takes its module's share of a relay block. New limits are charged as before.
 
 **The tests** are `naming_the_present_rules_again_is_not_charged_as_a_module_from_version_3_on` in `relay/tests/machine/tenants.rs`, and `spared_queue` with its first sizes.
+That case failed before the fix.
+
 **The cost** is that an owner can repeat that order as often as any other small one.

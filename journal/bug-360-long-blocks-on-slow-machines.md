@@ -38,3 +38,8 @@ On 1cc2ade6 it was 51.0 s, with 15 to 20% against 23 to 45%. At four times it wa
 
 **The tests** are the two `on_slower_machines` in `sim/overload`. Both hold the 60 s from acceptance, and the 15 s. As first written, both also asked for half of the mean share, and passed or failed by a block.
 So one now asks for a third, and the other, which is expected to fail, for two thirds.
+
+## A third attempt
+
+It found a cause: a backer drops its half-done run when the block is included, and then often begins it again as a checker. [With that mended](runs-thrown-away.md#why-the-first-two-did-not-land), the long chains keep 73% of the mean share at four times.
+But at eight times only the short ones gain, which fails the other test, so it did not land.

@@ -157,3 +157,9 @@ One run of each cannot show whether the last is worse for want of that fix, or f
 - Checkers fetched about a quarter more bytes than their checks needed, in the third run. They replace holders that are only queued.
 
 **Two wrong guesses.** We blamed those needless chunks alone, but the worst waits ended in an idle network. And we thought that the mesh no longer pinged on these links. It goes by the link that the genesis states, and the drill states 82 Mbit/s so that the load is admitted.
+
+## An attempt with less waste, which failed
+
+On 57e10ceb the expected failure ends 526 of its 572 blocks, at about 3.4 a second where 8.7 are offered. Accepted ones wait up to 37 s, so it is plain overload, and the waits from the due time cannot be kept by admission.
+[Five changes against waste](runs-thrown-away.md) were played once on [a copy with 28 validators and one core](../experiments/lax-backers/thin-small.toml). They took the final blocks from 458 to 496, and the longest wait from acceptance from 35.7 to 34.7 s.
+The limits need about twice the rate.

@@ -54,3 +54,8 @@ With that sorting, forgiving nobody also gave 17.5 s with five. That was not kep
 The scripted validators of `deliveries/queues.rs` now answer for their status, which a report of "saved" needs (bug 15).
 
 **Who found it.** The review of commit 5a09828.
+
+## The expected failure, read again
+
+It allows 3.4 s of slack, so the block after two slow tries must ask the whole group. `a_congested_queue_tries_the_whole_group_at_most_twice…` forbids that third try.
+In both, asking everybody has just made two turns longer than those before. Only a threshold between their 5 s and 7 s would pass both, and liars can copy any pace. So no further rule was built.

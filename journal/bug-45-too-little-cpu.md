@@ -112,6 +112,14 @@ Seven blocks of the second run broke the 60 s. Its counters show a third fewer c
 But the delay on which rests go falls from 18 s by 1.25 s with each relay block, so by the rule they are over after six. A new block shows on the relay chain only after about four.
 A delay that falls more slowly while the event loop is starved should cure that. It was not tried: it would lengthen the refusals after every passing shortage, and the first wave alone takes 29.4 s.
 
+### A slower fall
+
+The drill was played once on each of two commits, on 12 cores of a quiet machine of 32. **Both broke the 60 s.** On 17f47d9e an accepted block waited 65.9 s, and 559 of 1,200 became final. On 57e10ceb it was 66.9 s and 495.
+The worst were due at 18 to 24 s, and so were not of the first burst.
+
+So the delay now falls three times as slowly on a starved machine. A trial of that took the small copy from 40 to 34 s. [That page](runs-thrown-away.md) has its cost, and the tries at refusing a part of the first burst.
+The test is `credits_come_back_more_slowly_where_cpu_is_short`. The 30 s are still missed, and the drill has not been played with it.
+
 ## `second-crash`
 
 **Under the one credit it still fails.** These runs on 32 quiet EPYC cores were cut to 72 s. Each row is one run. The quorum is back at 56 s, and the times are those of the blocks that were due by then.

@@ -41,6 +41,9 @@ That run keeps the 10 s either way. Real processes start more slowly, and were n
 
 The small copy below recovered in 14.2 s on a2351c27, and in 12.3 s with [the producer's new rules](bug-1320-lax-backers.md#the-producer-asks-for-room). Cutting no credit for two spans after an outage, and not one, changed nothing.
 
+On 57e10ceb it took 11.1 s. None of [these tries](runs-thrown-away.md) helped: three steeper orders of surplus checks gave 11.2 to 11.5 s, and keeping the backers' runs 11.9.
+On top of that, no slow lead gave 12.1 s, fewer repeated chunks 12.0, and revealing the backers' tickets 13.7. The backlog is saved within 5 s, and then waits for its checks.
+
 ## The tests
 
 They are in `sim/late_scenarios`: 31 validators, without a quorum for 29 s. `an_outages_backlog_is_cleared_in_time_on_a_crowded_host` misses the 10 s on five cores, and is expected to fail.

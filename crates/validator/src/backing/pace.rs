@@ -24,6 +24,9 @@ use std::{collections::BTreeMap, mem::replace};
 
 /// The credits are whole again this long after the queue has gone.
 const RECOVERY_MS: u64 = 13_000;
+/// It takes so many times as long on a starved machine. Backing is slow there too, so all chains would be
+/// let in before the first of their blocks showed on the relay chain.
+const SLOW_RECOVERY: u64 = 3;
 /// A fraction whose multiples are spread as evenly as any.
 const GOLDEN: f64 = 0.618_034;
 
@@ -36,6 +39,8 @@ struct Turn {
     /// The weight and the time of its last block.
     weight_ms: u64,
     cpu_ms: u32,
+    /// How long its last run took here.
+    run_ms: u64,
     /// How many mean rests it has before it, once none of its blocks is open.
     rest: f64,
 }
@@ -43,7 +48,7 @@ struct Turn {
 impl Turn {
     fn new(chain: &Chain) -> Self {
         let weight_ms = chain.interval_ms.into();
-        Self { open: BTreeMap::new(), took_ms: None, weight_ms, cpu_ms: 0, rest: 0.0 }
+        Self { open: BTreeMap::new(), took_ms: None, weight_ms, cpu_ms: 0, run_ms: 0, rest: 0.0 }
     }
 }
 
@@ -103,7 +108,8 @@ impl Pace {
             self.measure(ctx, passed.weighted_ms);
             // What the chains bring shows only some relay blocks later, however long those take.
             let highest_ms = self.delay_ms.min(ctx.policy.prompt_ms + RECOVERY_MS);
-            self.delay_ms = highest_ms.saturating_sub(passed.steady_ms).max(self.measured_ms);
+            let fall_ms = passed.steady_ms / if ctx.is_starved() { SLOW_RECOVERY } else { 1 };
+            self.delay_ms = highest_ms.saturating_sub(fall_ms).max(self.measured_ms);
             self.rest(ctx, passed.steady_ms);
         }
         if ctx.is_overloaded() && self.delay_ms > ctx.policy.prompt_ms {
@@ -148,7 +154,11 @@ impl Pace {
             turn.open.insert(block.serial, (self.clock.now_ms, turn.weight_ms));
         }
         let mut open = 0;
-        for turn in self.turns.values_mut() {
+        for (name, turn) in &mut self.turns {
+            // On a starved machine, the rest of a run's time is a queue for the cores.
+            let work_ms = ctx.scheduler.measured_cost_ms(name).unwrap_or(0);
+            let real_ms = ctx.scheduler.speed.real_ms(work_ms);
+            turn.run_ms = if ctx.is_starved() { work_ms } else { real_ms };
             let has_left =
                 |serial: &_, _: &mut _| !state.pending_at(*serial).is_some_and(|it| is_open(it));
             for (_, (since_ms, _)) in turn.open.extract_if(.., has_left) {
@@ -177,8 +187,10 @@ impl Pace {
             Some(ms) => 2 * ms,
         };
         let prompt_ms = ctx.policy.prompt_ms;
-        // Short blocks go before long ones, whose chains need more credit for the same rate.
-        let delay_ms = self.delay_ms.min(own_ms).saturating_sub(put_off_ms(turn.cpu_ms.into()));
+        // Short blocks go before long ones, whose chains need more credit for the same rate. A slow
+        // machine's own run is no queue either, and would keep the credit cut beside idle workers.
+        let length_ms = put_off_ms(u64::from(turn.cpu_ms).max(turn.run_ms / 2));
+        let delay_ms = self.delay_ms.min(own_ms).saturating_sub(length_ms);
         let delay_ms = delay_ms.max(prompt_ms);
         // Until one of its blocks has been approved, nothing shows that there is room for two.
         let most_ms = if turn.took_ms.is_some() { CREDIT_MS } else { turn.weight_ms };

@@ -1,8 +1,8 @@
-//! Small copies of open bugs, on machines or links that are short of what the genesis admits.
+//! Small copies of bugs, on machines or links that are short of what the genesis admits.
 
 use lattice_sim::{
     Hosts, Setup,
-    measure::{Script, measure},
+    measure::{Figures, Script, measure},
 };
 
 fn chains(count: u32, interval_ms: u32, bytes: u32, cost_ms: u32) -> String {
@@ -16,13 +16,18 @@ fn on_hosts(count: usize, cores: f64) -> impl Fn(&mut Setup) {
     move |setup| setup.hosts = Some(Hosts { count, cores, message_us: 35, slow: 0, slowdown: 1.0 })
 }
 
-fn misses(text: &str, pace_ms: u32, equip: impl Fn(&mut Setup)) -> String {
+fn play(text: &str, pace_ms: u32, equip: impl Fn(&mut Setup)) -> (Script, Figures) {
     let script = Script::parse(&format!("name = 'shortage'\n{text}")).unwrap();
     let mut plan = script.plan(pace_ms, 3).unwrap();
     plan.setup.quick = true;
     equip(&mut plan.setup);
     let figures = measure(&plan).unwrap();
     println!("{figures}");
+    (script, figures)
+}
+
+fn misses(text: &str, pace_ms: u32, equip: impl Fn(&mut Setup)) -> String {
+    let (script, figures) = play(text, pace_ms, equip);
     figures.misses(&script.scenario).join("; ")
 }
 
@@ -65,12 +70,9 @@ fn validators_with_under_a_core_each_keep_up_under_attack() {
 }
 
 /// The end of a simulated slow spell restores the full speed, so these do not overlap.
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "recover_within_s")] // Open bug 863.
-fn the_backlog_of_a_slow_spell_is_cleared_although_a_third_withhold_their_checks() {
+fn slow_spell() -> String {
     let slow = "[[faults]]\naction = 'slow'\ncount = 9";
-    let text = format!(
+    format!(
         "seed = 8\nduration_s = 150\nvalidators = 13\n{}
          [[adversaries]]\ncount = 4\nfrom_s = 12\nbehaviours = ['no-show']
          {slow}\nat_s = 6\nfor_s = 23\nfactor = 550
@@ -78,8 +80,26 @@ fn the_backlog_of_a_slow_spell_is_cleared_although_a_third_withhold_their_checks
          {slow}\nat_s = 60.1\nfactor = 550
          [expect]\nrecover_within_s = 30",
         chains(6, 6000, 100, 5)
-    );
-    assert_eq!(misses(&text, 1000, |_| {}), "");
+    )
+}
+
+/// Open bug 1981 is the same miss in the drill.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "recover_within_s")] // Open bug 863.
+fn the_backlog_of_a_slow_spell_is_cleared_although_a_third_withhold_their_checks() {
+    assert_eq!(misses(&slow_spell(), 1000, |_| {}), "");
+}
+
+/// Bug 863. These blocks waited up to 40 s, as long as those of the slow spell itself.
+#[test]
+#[ignore = "slow"]
+fn the_queue_from_a_slow_spell_shrinks_while_the_load_lasts() {
+    let mut journeys = play(&slow_spell(), 1000, |_| {}).1.journeys;
+    journeys.sort_by_key(|it| it.made_ms);
+    let last = journeys.iter().rev().take(18);
+    let longest_ms = last.map(|it| it.final_ms.unwrap() - it.made_ms).max().unwrap();
+    assert!(longest_ms < 30_000, "the queue stays: {longest_ms} ms");
 }
 
 /// Each chain has one block, so no producer has seen a sign of the shortage.

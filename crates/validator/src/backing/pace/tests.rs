@@ -197,3 +197,20 @@ fn after_an_outage_nothing_is_cut_for_a_span_unless_approvals_were_late_before_i
     };
     assert_eq!([is_cut(1, 9), is_cut(1, 10), is_cut(40, 9)], [false, true, true]);
 }
+
+/// Bug 45.
+#[test]
+fn credits_come_back_more_slowly_where_cpu_is_short() {
+    let is_cut = |is_starved: bool, waited_s| {
+        let mut bench = Bench::after_a_round(true, 40);
+        for _ in 0..waited_s {
+            let now = bench.h.ctx.now;
+            if is_starved {
+                bench.h.ctx.overload.on_late_waking(now);
+            }
+            bench.wait_s(1);
+        }
+        bench.room(0).is_some()
+    };
+    assert_eq!([is_cut(false, 20), is_cut(true, 20), is_cut(true, 40)], [false, true, false]);
+}
