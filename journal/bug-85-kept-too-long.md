@@ -78,4 +78,10 @@ So neither a new disk nor one that was switched off serves a bundle for longer t
 [Chunks now go by the floor](ticks-and-records.md), which also replaced the ages that peers vouched for. A restored chunk goes with the others, and so does one on a disk that was switched off.
 Three of the tests that were expected to fail now hold as part of `retention.rs`, and a fourth in a new form.
 
-What is left has no fix: a time in which over a third are switched off looks exactly like clocks that jumped. Restored proofs now go with the others too (`replacing_disks_in_turn_keeps_the_proofs_that_outlive_their_chunks_and_no_older_one`).
+What is left has no fix: a time in which nearly all are switched off looks exactly like clocks that jumped. Restored proofs now go with the others too (`replacing_disks_in_turn_keeps_the_proofs_that_outlive_their_chunks_and_no_older_one`).
+
+## Going by those that ran on
+
+That argument needs nearly all to be off. If a third and one run on, one honest monotonic clock has seen the outage. [The try](../experiments/doubts-and-outages/tries.patch) lets so many move the relay chain's clock.
+`one_false_age_too_many_ends_no_day…` then failed, and passed without it. The liars and one runaway clock could end every day, where it now takes a quorum, so it was not kept.
+Its gain was not shown either: a simulated outage of half for 26 hours did not end in three minutes.

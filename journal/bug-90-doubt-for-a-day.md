@@ -32,3 +32,9 @@ That doubles the signatures and syncs of saving, and changes the proof that clie
 It counts as missing after every start, since leaving plain restarts out [lost blocks](bug-1009-old-copy-asks-for-lists.md). That has no fix: with the liars silent, a saved block whose holders are slow looks the same.
 
 Such a doubt keeps a restarted validator [from being ready](bug-207-ready-is-not-repaired.md) for 30 s only.
+
+## A second round
+
+The relay chain already is one: two thirds store a block's certificate when they include it. So [the try](../experiments/doubts-and-outages/tries.patch) stops counting a block that is not included and that too few hold.
+Repair then said "done" without a saved block's chunk, in all four tests with a slow or paused holder that were run. It was not kept. No round of new signatures was built.
+A block is saved once two thirds have stored its chunk, whatever comes after. So any second round ends the doubt only by weakening that promise.
