@@ -136,6 +136,10 @@ impl Scheduler {
     /// In overtime, runs that are only being interpreted go first. Of the late ones, that which has
     /// overrun least does, so that endless ones hold up no other.
     fn order(&self, slot: &Slot, due_ms: u64) -> (u64, u64) {
+        // Trials take slices in turn, whatever they have declared.
+        if slot.task.lane == Lane::Trial {
+            return (slot.last_slice, due_ms);
+        }
         let terms = slot.task.terms;
         let length_ms = put_off_ms(terms.time.ms);
         let overrun = slot.counted_ms.saturating_sub(1) / terms.time.limit_ms();
