@@ -203,14 +203,15 @@ def late_archive(net: Net) -> bool:
 
 
 def absent_archive(net: Net) -> bool:
-    """No archive is begun in the mount point of a disk that is away (P238; bug 1860)."""
-    begin(net)
-    gateway = Chain(net, "bank", "").gateway
-    give_archive(gateway)
+    """No archive is begun in the mount point of a disk that is away (P238; bugs 1860, 1947)."""
+    begin(net, 10)
+    give_archive(gateway := (bank := Chain(net, "bank", "")).gateway)
+    outlast(net, block := bank.make(b""))
     (point := gateway.home / "archive").rename(gateway.home / "disk")
     point.mkdir()
     sleep(4)
     assert gateway.process, gateway.last_words()
+    assert bank.call(f"/v1/blocks/{block['id']}/bundle").status == 503
     gateway.kill()
     gateway.start()
     assert not gateway.whole() and "not mounted" in gateway.last_words() and not any(point.iterdir())

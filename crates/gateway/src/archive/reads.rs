@@ -152,7 +152,12 @@ impl Gateway {
     ) -> Found<T> {
         let Some(archive) = &self.disk.archive else { return Ok(None) };
         let turn = archive.readers.clone().acquire_owned().await;
-        self.in_archive(move |archive, network| (work(archive, network), turn).0).await
+        let read = move |archive: &Archive, network: &_| match (work(archive, network)?, turn).0 {
+            // An empty mount point shows nothing of what the archive has.
+            None => archive.is_in_place().map(|()| None),
+            found => Ok(found),
+        };
+        self.in_archive(read).await
     }
 
     /// A block that the gateway carries, or has just seen final, waits for no turn.
