@@ -118,8 +118,7 @@ impl Outbox<'_> {
         let mut held = gateway.office.held.subscribe();
         let letter = self.at_hand(tip, after, sent).await?;
         let Range { start, end } = letter.as_ref().map_or(sent..sent, Letter::numbers);
-        let is_short = end < sent && self.files(end).is_none_or(|(next, _)| next > end);
-        if start <= first && !is_short {
+        if start <= first && end >= sent {
             return Ok(letter);
         }
         if timeout(5 * PAUSE, held.wait_for(has_looked)).await.is_ok() {
