@@ -123,6 +123,36 @@ def inner_archive(net: Net) -> bool:
     return True
 
 
+def ends_its_import(net: Net, name: str, damage: Damage) -> bool:
+    """A gateway whose archive lies in its data directory imports a backup of itself."""
+    begin(net)
+    gateway = Chain(net, "bank", "").gateway
+    gateway.kill()
+    gateway.command += ["--archive", str(gateway.data / "archive")]
+    bring_back([gateway])
+    gateway.copy_disk()
+    gateway.kill()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    damage(gateway.data / name)
+    gateway.start()
+    return bool(gateway.whole() and (gateway.data / "imported-1").exists())
+
+
+def emptied_inner_archive(net: Net) -> bool:
+    """The backup has the archive's folder, but none of its files (bug 1883)."""
+
+    def empty(folder: Path) -> None:
+        shutil.rmtree(folder)
+        folder.mkdir()
+
+    return ends_its_import(net, "import/archive", empty)
+
+
+def inner_archives_owner(net: Net) -> bool:
+    """The backup mends the archive's owner (P89; bug 1884)."""
+    return ends_its_import(net, "archive/owner", other_digits(":"))
+
+
 def later_epochs_mail(net: Net) -> bool:
     """A backup of `mail` from a later epoch than the genesis is taken, but not if it is another network's
     (bug 1582)."""
@@ -315,4 +345,5 @@ CASES = (
     *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
     *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
     *(absent_archive, mail_behind_a_gap, mail_below_the_tip, backups_of_a_later_epoch),
+    *(emptied_inner_archive, inner_archives_owner),
 )
