@@ -111,8 +111,12 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     said = [shop.insist(f"/v1/blocks/{block}").json() for block in old]
     print("the old ids are called", stages := [it["stage"] for it in said])
     assert stages == ["final"] * 5 + ["dropped"] and [it["id"] for it in said[:5]] == new
-    repeats = [shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] for at in range(4)]
-    return repeats == [queue(shop, old[at], bodies[at]) for at in range(4)] == new[1:]
+    for at in range(4):
+        if bundles[at] == bodies[at]:
+            assert shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == new[at + 1]
+        else:
+            shop.insist(f"/blocks?parent={old[at]}", bundles[at], 409, "wrong-mail")  # Bug 1881.
+    return [queue(shop, old[at], bodies[at]) for at in range(4)] == new[1:]
 
 
 def twins_with_other_messages(net: Net) -> bool:

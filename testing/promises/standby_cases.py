@@ -1,9 +1,10 @@
 """Cases on what a second gateway says of blocks that are still undecided. cases.py runs them."""
 
+import json
 import shutil
 import time
 
-from acts import each
+from acts import bring_back, each
 from failover_cases import standby_of
 from kept_mail_cases import begin, change_validators
 from letter_cases import queue
@@ -77,4 +78,32 @@ def new_chain_old_silence(net: Net) -> bool:
     return bool(answer["status"] == 200)
 
 
-CASES = past_a_deadline, two_takes_at_once, undecided_parent, new_chain_old_silence
+def rival_like_an_envelope(net: Net) -> bool:
+    """On a chain without mail, a rival that looks like an envelope around the winner is only a rival (bug 1882)."""
+    begin(net, 86400)
+    bank, notary = Chain(net, "bank", ""), Chain(net, "notary", "", module=net.module(1))
+    parent = notary.make(b"\0\0pay")["parent"]
+    answer = notary.insist(f"/blocks?parent={parent}", bank.insist("/prepare", b"\0\0pay").body, 409)
+    return bool(answer.json()["code"] == "wrong-parent")
+
+
+def archived_under_its_first_id(net: Net) -> bool:
+    """An archive answers for a final id, although that had a twin in an epoch between (bug 1886)."""
+    begin(net, 86400)
+    shop = Chain(net, "shop", "", module=net.module(1))
+    shop.gateway.kill()
+    shop.gateway.command += ["--archive", str(net.folder / "archive")]
+    bring_back([shop.gateway])
+    block = shop.make(b"\0\0pay")["id"]
+    until("it is archived", lambda: not list(shop.gateway.data.glob("queue/*")))
+    shop.gateway.kill()
+    # What two changes leave, if a standby then gets the repeat.
+    (shop.gateway.data / "twins.json").write_text(json.dumps({block: "1" * 64}))
+    bring_back([shop.gateway])
+    return shop.call(f"/v1/blocks/{block}/proof").status == 200
+
+
+CASES = (
+    *(past_a_deadline, two_takes_at_once, undecided_parent, new_chain_old_silence),
+    *(rival_like_an_envelope, archived_under_its_first_id),
+)

@@ -2,7 +2,7 @@
 
 use super::{
     Disk, DiskError, Gateway,
-    crossing::{Twins, as_asked},
+    crossing::Twins,
     ledger::{Ledger, disk_fails, terms_are_old},
     parents::{doubt, leads_elsewhere},
     repeats::in_doubt,
@@ -251,9 +251,6 @@ impl Gateway {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
         self.restore_mail(&child, &bundle).await?;
-        if let Some(own) = self.ended_twin(&child, post.clone()).await {
-            return Ok(as_asked(child, own));
-        }
         let compare = move || match post.repeats(&validator_set, &header) {
             true => (true, true, true),
             false => (

@@ -108,6 +108,12 @@ impl Gateway {
             Undelivered::Orphaned => {}
             Undelivered::Undetermined(_) if header.number > self.ledger.borrow().final_number() => {
             }
+            // The winning line may only have the same body at its number.
+            Undelivered::Undetermined(_) => {
+                let fate = tokio::time::timeout(RETRY, self.fate(header.id())).await;
+                let has_lost = matches!(fate, Ok(Ok(Some(Fate::Lost))));
+                return if has_lost { Undelivered::Orphaned } else { why };
+            }
             _ => return why,
         }
         let ended = Instant::now();

@@ -122,8 +122,11 @@ impl Gateway {
             Err(error) if error.is_lasting() => return Ok(None),
             bundle => bundle?,
         };
-        // Holders list a lapsed block too, and a run would find it valid.
+        // Holders list a lapsed block too, and a run would find it valid. Its parent is included,
+        // and to ask about any other block would take the earlier epochs.
+        let terms = self.ledger.borrow().terms.clone();
         if stored_as.is_none()
+            && terms.is_ok_and(|terms| terms.included.id == header.parent)
             && if_known(self.client.block(header.id()).await)?.is_some_and(|it| it.stage.is_dead())
         {
             return flawed();

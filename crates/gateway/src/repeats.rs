@@ -89,25 +89,6 @@ impl Gateway {
         self.confirm(arrived).await.map(|()| true)
     }
 
-    /// The gateway's own block that `post` repeats, if `child` has become final in its stead.
-    pub(super) async fn ended_twin(&self, child: &BlockStatus, post: Post) -> Option<BlockId> {
-        let mut own = self.ledger.borrow().own_at(child.number);
-        own.retain(|it| {
-            it.mail != child.header.mail && post.head.is_none_or(|head| head == child.head)
-        });
-        own.first().filter(|_| post.parent == Some(child.parent))?;
-        let validator_set = self.client.validator_set().clone();
-        let taken = child.header.clone();
-        let own = blocking(move || {
-            let will_do = post.wishes.of(&post.bundle).is_none_or(|asked| asked.is_met_by(&taken));
-            own.into_iter().find(|it| will_do && post.repeats(&validator_set, it))
-        })
-        .await?;
-        let status = self.ledger.borrow().status(own.id())?;
-        let twin = self.final_twin(&status).await.ok()??;
-        (twin.ruling.block == child.id).then_some(status.id)
-    }
-
     /// The answer to a post that is turned away before its bundle is looked at.
     pub(super) fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
         let ledger = self.ledger.borrow();
