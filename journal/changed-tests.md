@@ -749,3 +749,47 @@ Four promises were reworded.
 | The judge's `same` and `proofs` | `late_successor` failed when a block was queued as four validators became six. That block gets a new id, as the manual says, which the judge did not know. | After the review, it takes a new id only if a successor has another size, the answer names the old one in `replaces`, and only the chunks and the parent's id differ. The new id's bundle is now compared with what was sent. `test_restated.py` has the cases. |
 | The case `sluggish` | It fails since bug 1020's fix. We first had its quick chain post with `current=false`, which the reviewer called milder. | It is now unchanged, as the expected failure of [bug 1790](bug-1790-posts-behind-a-distant-quorum.md). The other form is a case of its own. |
 | `a_network_of_the_first_release_is_carried_over_whole` | Its post behind a carried queue of over 21 blocks gets 429, since a gateway takes no block that would wait over 30 s. The harness now repeats after 429, as it did after 503. | The manual has always said to repeat after both. Every block must still become final, within the same limits. |
+
+## A third check, from 57e10ceb to b2ec4ffd
+
+A model that wrote none of them read these changes. It ran none. The first table has those of [bug 1013](bug-1013-final-repeat-called-untaken.md).
+
+| change | verdict | repair |
+|---|---|---|
+| Three tests in `old_terms.rs` and two in `repeats.rs` demand 500 for 503 | The old tests were wrong, since a gateway that cannot see a parent's child may not say "not taken" (P50). A sibling's 200 and a false 409 still fail. **Milder in one way:** a panic while a post is decided gives 500 too. The sixth test, in `answers.rs`, also reads the words. | Demand `retry_after_ms`, which only the 500 of a doubt has. |
+| `a_standby_does_not_call_the_repeat_of_a_missed_block_untaken` | Stricter. It must pass, with exactly 500, and the second post must be quicker. | |
+| `a_post_that_there_is_no_room_to_read_may_be_a_repeat` repeats until it gets 429 | **Milder.** It has up to 600 tries, and never asks whether its stand-ins were starved. A healthy gateway that nearly always says 500 passes. | Give the stand-ins a runtime of their own, and demand 429 at once. Or excuse a 500 only while `/readyz` fails. |
+| The outside judge's checks 17, 43 and 50 excuse some 500s | They take one more answer, which P50 needs, and are otherwise as strict. It must be to a post with a parent, have `Retry-After`, and come within 10 s of an outage or of a fault at that gateway. A 503 passed there before. A panic's 500 still fails. | The judge's own test has no 500. Add one in calm, and one without `Retry-After`. The text of check 50 still allows none. |
+| The other judge's rule `errors` | The same, within 15 s. It excused only a final block's repeat, and now any post with a parent. Stricter in that the repeat needs `Retry-After` too. Since such posts get no 503 in an outage, `untaken` has fewer to judge. | |
+| `patiently`, `insist`, and the posts of `late.rs`, `caches.py` and `gateway_cases.py` repeat after a 500 with a time to retry | As strict on the last answer, within the same limits. Any other 500 still ends them. They no longer notice a doubt that passes. `late.rs` now also repeats after 429. | |
+
+These are the others.
+
+| change | verdict | repair |
+|---|---|---|
+| `genesis_after_more_moves` is now in `move_cases.py` | **Milder.** A moved validator must only vote, where it had to be whole. `restart_after_moves` kept that assertion. | Assert `whole` after each move again. |
+| `padded_votes_cannot_swell_the_state_and_still_count` | The same under version 2. **Milder under version 3,** where the limit is 21,000 bytes and not 20,000, and 22 of the 30 ballots are not padded. Both follow from the rule of bug 1602, and a ninth padded ballot must be refused. | Keep 20,000 for the first eight ballots, and bound the others by their own size. |
+| The planted stall `stall-entries-go-to-two-leaders` also draws a lot | The limits are the same, but **the bug is easier to find.** Its sender now uses one turn in four. The search had missed the old form. | Say so on the page of bug 780, with the run that finds the new form. |
+| `a_trial_does_not_wait_for_other_chains_long_ones` replaces an expected failure | **Milder than that one,** which had the second trial begin at once. Now it begins after 20 s of the first. The old demand contradicted `trials_are_run_one_at_a_time_and_chains_take_turns`, which is unchanged. Long trials still wait for each other. | Keep an expected failure for that rest of bug 1629. |
+| A public file that ends in its checksum is no longer replaced | That half of the test is now an expected failure of bug 1843, whose fix caused the worse bug 1870. The ledger's half is stricter. | |
+| The stand-ins of `one_liar.rs` | As strict. The old ones did what no network can (bug 1923). A command that sends no nonce still meets the old terms, and the liar's rejection now counts at once. | |
+| `no_earlier_message_undoes_a_move_after_fifty` | As strict, and it must pass. The command must fail and say why, where it had to succeed safely. A false success fails both forms. | |
+| `forged_early_replayed_and_late_arrivals_change_nothing` tries its registration before the arrival | As strict for the rule of bug 1600. `long_trials.rs` demands the answers after it, under both versions. | |
+| The expected failure `a_stamp_counts_in_the_root_under_version_2` is gone | As strict. That root cannot change. Three tests in `stamps.rs` play the attack itself, and one is expected to fail. | |
+| The test of repair's rate in `priority.rs` | It follows the new rule of bug 9. It demands more speed, for seven sizes and four loads. It pins the usual rate at 31 validators, and no longer at seven. | |
+| `a_failure_is_repeated_only_with_more_time` fails for a second first | As strict. Since bug 1922 a failure that took no time is forgotten, which a new test demands. | |
+| The simulator's and the consensus tests' seeds | As strict. Those below 2³² still play version 2, and those that a commit draws still play the newest. | |
+| The tests of padded proofs, backups, locations and lookups, the golden file of version 2, the switches, and the builds of earlier releases | As strict. They moved or follow new signatures, and lost no assertion. | |
+| `.ci/run` | As strict. No step or case is gone. The long tier's real networks have three lines on half of the cores, for two on a third. | |
+| `a_repeat_on_a_twins_old_id…`, `a_flood_displaces…`, `a_large_snapshot…`, `a_change_completes_while_half…`, `ten_blocks_a_second…`, `mail_answers`, `spared_queue`, `sluggish`, and the rules `same` and `proofs` | Each has the repair that an earlier check asked for. The 200 of bug 1524 is now demanded in `same_body_other_messages`. The two rules take a new id anywhere in a record that has a successor of another size, and not only after it. | |
+| The carry-over's harness repeats after 429 | As strict on every block's end. The 429 is the loss that is named under P232. | |
+| The expected failures of bugs 130, 380, 1546, 1572, 1586, 1587, 1589, 1600, 1602, 1630 and 1705 must pass | Stricter. The rests of 380, 1572, 1600, 1602 and 1630 have new ones. | |
+| `a_burst_that_is_spent_makes_no_room`, `same_body_other_messages`, `every_route`, and the tests of `accept`, receipts, metrics, alerts and late registrations | Stricter. `heavy_blocks_in_a_minute` and the test of a slow spell keep their numbers. | |
+| `fail_over` and `absent_archive`, which are newer than 57e10ceb | As strict as their first forms. An old envelope must get exactly 409 `wrong-mail` where it got 200 (bug 1881), and its body must still get the twin. The second adds a read. | |
+
+Two promises were reworded.
+
+| promise | verdict | repair |
+|---|---|---|
+| P232 | Stronger, since it promises a least room. But after a start or a failover that can be 5 blocks of a default chain, which is the recorded cost of bug 1585's fix. | "Where the system gives less" names only the 21. Name the 5 too. |
+| P234 | Stronger. No other block may take the place below a sound queued one. | |
