@@ -1,6 +1,6 @@
 # Bug 1665: A validator that was down at retirement never ended
 
-**Fixed.** It was known from reading, and the case `down_at_retirement` then showed it on real processes.
+**Fixed in part.** It was known from reading, and the case `down_at_retirement` then showed it on real processes.
 
 **The cause.** A closed epoch's validator learnt from its own relay chain that its time was over. Once the others had ended, that chain had no quorum.
 
@@ -10,4 +10,4 @@
 
 A validator that never saw the closing does not know whom to ask. The next epoch [brings it a discharge](bug-1546-an-old-epoch-cannot-call.md). The case `down_since_before_the_closing` failed before.
 
-**Its limit.** Once the next epoch has retired too, nobody knows its URL, and it knows nobody's. Its operator must then stop it.
+**Its limit.** Once the next epoch has retired too, nobody knows its URL, and it knows nobody's. Its operator must then stop it. The case `down_for_two_epochs` is expected to fail.

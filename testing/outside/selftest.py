@@ -199,6 +199,7 @@ TAMPERINGS = [
     (15, "a bad block is accepted", lambda r: next(e for e in of(r, "http") if e.get("bad")).update(status=200)),
     (16, "no rate limit", all_at_once),
     (17, "no Retry-After", lambda r: last(r, "/status").update(status=503)),
+    (17, "a post's 500 without Retry-After", lambda r: last(r, r"/blocks\?.*parent=").update(status=500, type="problem+json", got={"code": "internal"}, retry_after=None)),
     (18, "a validator dies", lambda r: r.append(dict(kind="died", at="v0", code=70, t=r[-1]["t"]))),
     (18, "chunks stay missing", chunks_stay_missing),
     (19, "final without a quorum", final_without_quorum),

@@ -131,6 +131,20 @@ def down_at_retirement(net: Net) -> bool:
     return until("it has retired too", lambda: has_retired(sleeper), 100)
 
 
+def down_for_two_epochs(net: Net) -> bool:
+    """A validator that stays down until the next epoch has retired too ends by itself (bug 1665)."""
+    kept_mail_cases.begin(net, 10)
+    second = kept_mail_cases.change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    sleeper, *others = net.v
+    sleeper.kill()
+    until("its peers have retired", lambda: all(has_retired(it) for it in others[:3]), 200)
+    kept_mail_cases.change_validators(net, second, [0, 1, 2, 3], 3)
+    until("the next epoch has retired", lambda: all(has_retired(it) for it in others), 200)
+    sleeper.start()
+    sleep(100)
+    return has_retired(sleeper)
+
+
 def walled_in(net: Net) -> bool:
     """Old validators that cannot call the new ones retire all the same (bug 1546)."""
     kept_mail_cases.begin(net, 10)
@@ -149,5 +163,5 @@ def has_retired(validator: Server) -> bool:
 
 CASES = (
     *(replaced_by_readyz, mailboxes_by_readyz, no_threads, no_threads_after_a_pause, no_threads_at_a_start),
-    *(down_at_retirement, down_since_before_the_closing, walled_in),
+    *(down_at_retirement, down_since_before_the_closing, down_for_two_epochs, walled_in),
 )

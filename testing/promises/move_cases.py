@@ -70,7 +70,9 @@ def genesis_after_more_moves(net: Net) -> bool:
     begin(net)
     gateway = Chain(net, "bank", "").gateway
     for _ in range(2):
-        move(net, net.v)
+        for server in net.v:
+            move(net, [server])
+            assert server.whole()
         sleep(11)  # A running gateway has then asked for the last move.
         gateway.kill()
     bring_up_to_date(net, Path(net.genesis))

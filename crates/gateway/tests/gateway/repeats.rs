@@ -66,8 +66,11 @@ async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
     assert_eq!(crowd(&gateway.url, &query).await, "500");
     let childless = format!("parent={}", block["id"].as_str().unwrap());
     // The uploads can starve the stand-ins, and a gateway that hears nothing of them is in doubt.
-    let answer = async || Some(crowd(&gateway.url, &childless).await).filter(|it| it != "500");
-    assert_eq!(until(answer).await, "429");
+    let mut answers = Vec::new();
+    while answers.len() < 5 && answers.last().is_none_or(|it| it == "500") {
+        answers.push(crowd(&gateway.url, &childless).await);
+    }
+    assert_eq!(answers.last().unwrap(), "429", "{answers:?}");
 }
 
 /// A backup that is copied over a folder can leave two blocks with one number, and both go on.

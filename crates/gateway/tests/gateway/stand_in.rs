@@ -290,7 +290,10 @@ impl Gateway {
 
     pub async fn post_as_is(&self, query: &str, bundle: &'static str) -> Answer {
         let url = format!("{}/v1/chains/chain-0/blocks?{query}", self.url);
-        send(self.http.post(url).body(bundle)).await
+        let answer = send(self.http.post(url).body(bundle)).await;
+        // A panic gives 500 too, and must not pass for a doubt.
+        assert!(!answer.1["detail"].to_string().contains("panicked"), "{}", answer.1);
+        answer
     }
 
     /// The first answer to a post that is not "try again".
