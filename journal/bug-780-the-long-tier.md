@@ -29,3 +29,21 @@ The late chain's patch now strikes after 2 s, and not 5. That makes all three ea
 | announcements are doubted | 8 | 5.3 s, and 8.5 s with only the hurry out |
 | entries go to two leaders | not in 60 CPU-minutes; run 241 gave 36.1 s | |
 | forged certificates are checked, unchanged | not in 8 CPU-minutes | |
+
+## Every step but two, on 57e10ceb
+
+The steps ran one by one beside many builds, with a load average of 150 to 350. The simulations had the lowest priority. `mechanisms` and `install_line` did not run.
+
+| step | result |
+|---|---|
+| `planted_bugs` | 25 of 26 were caught. The forged certificates were found in run 115. |
+| `search`, `small_attacks` | passed |
+| `long_real_time` | 39 of 41 passed. The whole carry-over met a new 429, which its harness [now repeats](changed-tests.md). `a_validator_with_a_full_day…` freed no segment of records, after starts of 40 and 50 s. |
+| `long_promises` | Four cases failed. `sluggish` is [bug 1790](bug-1790-posts-behind-a-distant-quorum.md), and `late_successor` was the judge's mistake. `retires` waited 100 s, and `no_hints` could not register a chain within 60 s. |
+| `acts` | Nine of eleven held, and all 49 tamperings were caught. `ageing` and `freeing` waited 112 and 120 s, with posts of 0.1 s and a block due every 0.15 s. |
+| `long_simulated`, `attacks`, `generated` | 32 of 40, 12 of 23 and 0 of 1 passed. The others had not ended after their hour. |
+
+**Entries go to two leaders.** Among 22 and 31 validators, about 700 runs and over three core-hours gave at most 37.2 s, which was 27 times the control. The stall lasts a lap of leaders at most.
+A stall four times as long was a wrong idea: silent liars set it off too, so it was undone. The unchanged patch is now sought among 64 validators, and found in run 12.
+
+**The runner** now builds incrementally, and judges each patch while it builds the next. The real networks have three lines of quiet cores, since two of their steps took 38 and 68 minutes. The first release is built before them, and not inside a test.

@@ -232,8 +232,22 @@ def distant_cut(net: Net) -> bool:
     return deep_cut(net, "--from=1000")
 
 
+def raise_after_a_distant_cut(net: Net) -> bool:
+    """The mean bundle that was kept for such a cut follows a later raise (bug 1890)."""
+    net.n = 4
+    net.found(pace_ms=40)
+    for chain in "ab":
+        net.register(chain, "--bundle-bytes", 20_000, interval_ms=6000)
+    for chain, *options in (("a", 10_000, "--from=1000"), ("a", 5_000_000), ("b", 5_000_000)):
+        assert net.cli("chain", "limits", chain, "--key", "registrar.key", "--bundle-bytes", *options)["code"] == 0
+    cut, never_cut = (net.ask(net.v[0], f"/v1/chains/{chain}")["got"]["allowance"] for chain in "ab")
+    print(cut, never_cut)
+    return bool(cut == never_cut)
+
+
 CASES = (
     *(sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, in_rhythm, stranded),
     deep_cut,
     distant_cut,
+    raise_after_a_distant_cut,
 )

@@ -174,11 +174,16 @@ fn padded_votes_cannot_swell_the_state_and_still_count() {
         if version == 3 {
             // It keeps every vote, so it takes no padding beyond the limit.
             assert!(matches!(net.try_step(&all[..9]), Err(Rejection::OutOfRange(_))));
-            all.splice(8.., (8..30).map(|serial| net.votes(0, &[(serial, Valid)])));
+            all.truncate(8);
         }
         net.step(&all);
+        let padded = encode(&net.state).len();
+        assert!(padded < before + 20_000);
+        let rest = (0..30).skip(all.len()).map(|serial| net.votes(0, &[(serial, Valid)]));
+        let rest = Vec::from_iter(rest);
+        net.step(&rest);
         assert!(net.state.pending().all(|block| block.has_voted(0)));
-        assert!(encode(&net.state).len() < before + if version == 3 { 21_000 } else { 20_000 });
+        assert!(encode(&net.state).len() < (padded + encode(&rest).len()).min(before + 21_000));
     }
 }
 

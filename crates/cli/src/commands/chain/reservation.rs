@@ -55,10 +55,13 @@ impl ReservationArgs {
         let limits = Limits { fuel: new.limits.fuel.max(old.limits.fuel), ..new.limits };
         let least_ms = self.or(now).mean_cpu_ms.map_or(0, |_| now.cpu_ms);
         let cpu_ms = usual(Allowance { limits, ..new }).cpu_ms.max(least_ms);
+        // A mean above the largest bundle was only kept for a cut, and must not hold back a raise.
+        let outgrown = old.limits.bundle_bytes + 1..new.limits.bundle_bytes;
+        let is_outgrown = now.mean_bundle_bytes.is_some_and(|it| outgrown.contains(&it));
         self.or(Reservation {
             cpu_ms: follow(now.cpu_ms, was.cpu_ms, cpu_ms),
             mean_bundle_bytes: follow(
-                now.mean_bundle_bytes,
+                if is_outgrown { was.mean_bundle_bytes } else { now.mean_bundle_bytes },
                 was.mean_bundle_bytes,
                 follows.mean_bundle_bytes,
             ),
