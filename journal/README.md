@@ -68,6 +68,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
 | [what-mail-removes](what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | **Load** | | |
+| [runs-thrown-away](runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
 | [surplus-checks-and-a-slow-lead](surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
 | [the-registrars-bound](the-registrars-bound.md) | Small storms that take all that the registrar grants keep the 60 s, with room to spare. |  |
 | **Tests and reviews** | | |
@@ -460,7 +461,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [860](bug-860-tiny-hand-ins-starve-others.md) | Tiny hand-ins starved every other one. | fixed |
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
 | [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | fixed |
-| [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **open** |
+| [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **fixed in part** |
 | [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
 | [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
@@ -636,7 +637,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1661](bug-1661-a-chunk-without-chains.md) | A network without chains had a chunk to restore. | fixed |
 | [1662](bug-1662-help-without-end.md) | One liar could keep 50 Mbit/s of every validator busy for good. | fixed |
 | [1664](bug-1664-no-thread-left.md) | A validator ended if its host could start no thread. | fixed |
-| [1665](bug-1665-down-at-retirement.md) | A validator that was down at retirement never ended. | fixed |
+| [1665](bug-1665-down-at-retirement.md) | A validator that was down at retirement never ended. | **fixed in part** |
 | [1666](bug-1666-repair-yields-to-checks.md) | Under overload, the repair of a saved block waits up to 55 s longer. | **open** |
 | [1667](bug-1667-repair-on-a-thin-link.md) | On a thin link, repair gave up on chunks that were on their way. | fixed |
 | [1668](bug-1668-a-trial-without-chunks.md) | New disks in turn could leave a trial without chunks. | fixed |
@@ -657,27 +658,80 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1790](bug-1790-posts-behind-a-distant-quorum.md) | A quick producer falls behind a distant quorum. | **open** |
 | [1800](bug-1800-a-change-set-relay-time-back.md) | A change of validators set relay time back, and chains with messages stopped. | fixed |
 | [1801](bug-1801-heirlooms-were-never-checked.md) | A running validator never checked its inherited proofs. | fixed |
+| [1802](bug-1802-no-mailbox-while-a-chain-is-away.md) | No mailbox was kept while any chain was away. | fixed |
+| [1803](bug-1803-no-receipt.md) | An epoch without its receipt never retired. | fixed |
+| [1820](bug-1820-payments-and-authorities.md) | `lattice-payments` ignored `LATTICE_CA_FILE`. | fixed |
+| [1821](bug-1821-twins-with-other-heads.md) | After an upgrade and a change of validators, a final bundle was called orphaned. | fixed |
+| [1822](bug-1822-twins-with-envelopes.md) | After the upgrade that turns messages on, final bodies were called refused. | fixed |
 | [1823](bug-1823-a-stale-outbox.md) | The outbox missed messages that were final when it was asked. | fixed |
+| [1824](bug-1824-a-restart-forgot-the-burst.md) | A restarted gateway forgot that its burst was spent. | fixed |
+| [1825](bug-1825-twins-with-other-parts.md) | A final bundle was called refused if its head depends on its parts. | fixed |
 | [1826](bug-1826-a-receipt-had-many-spellings.md) | A receipt passed with added members in its proof. | fixed |
+| [1827](bug-1827-a-twin-during-a-post.md) | A post got 409 if its bundle became final behind a twin meanwhile. | fixed |
+| [1828](bug-1828-expired-behind-a-twin.md) | In a later epoch, blocks behind a twin were called expired at once. | fixed |
+| [1829](bug-1829-a-lapsed-block-was-rebuilt.md) | A restarted gateway took up a lapsed block, and refused its replacement. | fixed |
 | [1840](bug-1840-an-alerts-advice.md) | An alert advised the copy that destroys an archive's blocks. | fixed |
 | [1841](bug-1841-a-late-archive-disk.md) | A gateway whose archive's disk was mounted late archived nothing. | fixed |
-| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | fixed |
+| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | **open** |
+| [1844](bug-1844-a-cut-of-memory-stopped-the-seal.md) | One owner's scheduled cut of memory kept `change seal` from ending. | fixed |
+| [1845](bug-1845-a-repeated-accept.md) | A repeated `change accept` ignored other options. | fixed |
 | [1846](bug-1846-an-inner-archive.md) | A backup did not mend an archive inside the data directory. | fixed |
 | [1847](bug-1847-changed-digits.md) | A backup mended no changed digit in a genesis, an owner or the twins. | fixed |
+| [1850](bug-1850-no-line-after-a-crossing.md) | After a change of validators, two lost files let a sibling in. | fixed |
+| [1851](bug-1851-past-a-deadline.md) | A standby's `/prepare` refused a stored body whose deadline had passed. | fixed |
+| [1852](bug-1852-a-lost-block-after-an-upgrade.md) | After an upgrade, a lost block could not be posted again. | fixed |
+| [1853](bug-1853-stored-behind-a-twin.md) | A standby refused the second of two stored blocks. | fixed |
+| [1854](bug-1854-two-takes-at-once.md) | A waiting post got 200 for a twin that took other messages. | fixed |
+| [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
+| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **fixed in part** |
+| [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | **open** |
+| [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | **fixed in part** |
+| [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
+| [1860](bug-1860-an-archive-in-a-mount-point.md) | A gateway began a new archive in the mount point of an absent disk. | fixed |
+| [1861](bug-1861-an-import-in-an-outage.md) | A true backup of `mail` was left out if the start met an outage. | fixed |
+| [1862](bug-1862-messages-of-an-imported-archive.md) | The messages of an imported archive were called lost until a second restart. | fixed |
+| [1863](bug-1863-messages-behind-a-gap.md) | A long gap in the archive hid the untaken messages before it. | fixed |
+| [1864](bug-1864-lost-before-it-looked.md) | The outbox called messages lost before it had looked in the archive. | fixed |
+| [1865](bug-1865-a-backup-of-a-later-epoch.md) | A gateway imported a later epoch's backup, and then called its own data another's. | fixed |
+| [1866](bug-1866-messages-below-the-tip.md) | A standby's outbox missed the messages of blocks below the tip. | fixed |
+| [1867](bug-1867-silent-left-addresses.md) | Silent left addresses kept a command in a closed epoch. | fixed |
+| [1870](bug-1870-a-shared-ledger.md) | `--out` destroyed a ledger that its group may read. | fixed |
+| [1871](bug-1871-a-distant-cut.md) | A cut of the bundles with a distant `--from` stalled the blocks before it. | fixed |
+| [1872](bug-1872-a-gateway-without-threads.md) | A gateway whose host had no thread ended at a change of validators. | fixed |
+| [1873](bug-1873-a-short-trial-got-no-worker.md) | A short trial got its seat beside a long one, but almost no worker. | fixed |
+| [1880](bug-1880-a-rebuild-asked-old-validators.md) | A starting gateway asked the old validators about its present blocks. | fixed |
+| [1881](bug-1881-an-ended-twin-ignored-wishes.md) | A repeat got 200 for a twin with another `take`. | fixed |
+| [1882](bug-1882-a-rival-like-an-envelope.md) | On a chain without mail, a rival that looks like an envelope gets `wrong-mail`. | **open** |
+| [1883](bug-1883-an-emptied-inner-archive.md) | A backup without its inner archive's files is never done. | **open** |
+| [1884](bug-1884-an-inner-archives-owner.md) | A backup does not mend an inner archive's owner. | **open** |
+| [1885](bug-1885-an-orphan-with-the-winners-body.md) | An orphan was called expired if the winning line had its body. | fixed |
+| [1886](bug-1886-an-archive-and-a-first-id.md) | An archive calls a final id dropped. | **open** |
+| [1890](bug-1890-a-kept-mean.md) | A mean bundle that was kept for a cut held back a later raise. | fixed |
+| [1891](bug-1891-a-failed-import-counted.md) | A message was called lost after an archive's import had failed. | fixed |
+| [1892](bug-1892-other-mount-points.md) | A gateway still began an archive in a mount point. | **fixed in part** |
+| [1893](bug-1893-a-genesis-only-in-memory.md) | A restored gateway forgets the later epoch. | **open** |
 | [1900](bug-1900-a-registration-in-force-called-rejected.md) | A registration that had taken effect was called rejected. | fixed |
+| [1901](bug-1901-modules-above-a-cut-quota.md) | `join` endorsed a plan whose room for modules was too small. | fixed |
 | [1920](bug-1920-each-post-waited.md) | In a long outage, each post in doubt waited 20 s. | fixed |
 | [1921](bug-1921-refused-in-an-outage.md) | In an outage, a queued rival refused a body that might be final. | fixed |
 | [1922](bug-1922-a-passing-failure-to-compile.md) | A passing failure to compile was believed for ten minutes. | fixed |
 | [1923](bug-1923-an-impossible-stand-in.md) | A test of orders failed now and then under load. | fixed |
 | [1924](bug-1924-a-half-spread-block.md) | A half-spread block holds up a gateway that has lost it. | **open** |
+| [1925](bug-1925-a-first-id-comes-back.md) | A block that got its first id back stood for its dropped twin. | fixed |
 | [1940](bug-1940-a-validators-old-moves.md) | A validator's file of moves overrode a current genesis. | fixed |
 | [1941](bug-1941-an-import-mends-too-little.md) | An import did not mend files that were no text or could not be read. | fixed |
 | [1942](bug-1942-damaged-twins.md) | A damaged list of twins stopped a gateway's start. | fixed |
 | [1943](bug-1943-a-backups-damaged-owner.md) | A damaged owner or genesis in a backup blocked the whole import. | fixed |
 | [1944](bug-1944-a-closed-epoch-is-never-ready.md) | A closed epoch's validator never passed `/readyz`. | fixed |
 | [1945](bug-1945-no-alert-for-slow-chains.md) | No alert saw the waits of chains with slow checks. | fixed |
+| [1946](bug-1946-alerts-missed-losses.md) | The alerts on damage and repair left some data out. | fixed |
+| [1947](bug-1947-an-absent-archive-denies.md) | While an archive's disk was away, its old blocks got 410. | fixed |
 | [1960](bug-1960-a-removed-mailbox.md) | A removed mailbox went unnoticed for up to an hour. | fixed |
 | [1961](bug-1961-unread-heirlooms.md) | Inherited proofs that a start could not read were forgotten. | fixed |
 | [1962](bug-1962-lost-by-peers-alone.md) | A proof counted as lost while the old validators had it. | fixed |
 | [1963](bug-1963-a-restart-made-a-new-disk-ready.md) | A restart made a new disk ready without its mailboxes. | fixed |
 | [1964](bug-1964-a-slowed-chains-strays.md) | A gateway took up only part of a slowed chain's strays. | fixed |
+| [1965](bug-1965-a-block-fetched-for-ever.md) | A validator far behind read and dropped one relay block without end. | fixed |
+| [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
+| [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
+| [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |

@@ -238,7 +238,7 @@ def raise_after_a_distant_cut(net: Net) -> bool:
     net.found(pace_ms=40)
     for chain in "ab":
         net.register(chain, "--bundle-bytes", 20_000, interval_ms=6000)
-    for chain, *options in (("a", 10_000, "--from=1000"), ("a", 5_000_000), ("b", 5_000_000)):
+    for chain, *options in (("a", 10_000, "--from=1000"), ("a", 5_000_000, "--from=1"), ("b", 5_000_000)):
         assert net.cli("chain", "limits", chain, "--key", "registrar.key", "--bundle-bytes", *options)["code"] == 0
     cut, never_cut = (net.ask(net.v[0], f"/v1/chains/{chain}")["got"]["allowance"] for chain in "ab")
     print(cut, never_cut)

@@ -341,7 +341,76 @@ def closed_by_readyz(net: Net) -> bool:
     return bool(until("it is ready", lambda: net.ask(old[0], "/readyz")["status"] == 200, 120))
 
 
+def import_of_a_late_disk(net: Net) -> bool:
+    """The outbox calls no message lost while an archive's import has failed (P113; bug 1891)."""
+    begin(net, 10)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    gateway, home = bank.gateway, bank.gateway.home
+    give_archive(gateway)
+    for body in (paying(0), b"nothing"):
+        bank.make(body)
+    outlast(net, bank.make(b"nothing"))
+    gateway.wipe()
+    (home / "archive").rename(home / "away")
+    (home / "archive").mkdir()
+    (home / "archive/import").symlink_to(home / "disk")
+    bring_back([gateway])
+    early = bank.call("/outbox/shop?after=0").status
+    (home / "away").rename(home / "disk")
+    until("the next try brings it", lambda: PAYMENTS[0] in bank.call("/outbox/shop?after=0").body, 100)
+    return bool(early == 503)
+
+
+def refuses_a_mount_point(net: Net, prepare: Callable[[Server], object]) -> bool:
+    begin(net, 86400)
+    gateway = (bank := Chain(net, "bank", "")).gateway
+    give_archive(gateway)
+    bank.make(b"note")
+    gateway.kill()
+    (gateway.home / "archive").rename(gateway.home / "disk")
+    (gateway.home / "archive").mkdir()
+    prepare(gateway)
+    gateway.start()
+    return not gateway.whole(20) and "not mounted" in gateway.last_words()
+
+
+def marked_mount_point(net: Net) -> bool:
+    """No archive is begun in a mount point that has a file (P116; bug 1892)."""
+    return refuses_a_mount_point(net, lambda it: (it.home / "archive/NOT_MOUNTED").touch())
+
+
+def mount_point_after_a_restore(net: Net) -> bool:
+    """Nor by a gateway that is restored from a backup."""
+
+    def restore(gateway: Server) -> None:
+        gateway.data.rename(gateway.home / "backup")
+        gateway.data.mkdir()
+        (gateway.home / "backup").rename(gateway.data / "import")
+
+    return refuses_a_mount_point(net, restore)
+
+
+def restart_after_a_later_backup(net: Net) -> bool:
+    """A gateway that restored a later epoch's backup needs the old validators no more (P109; bug 1893)."""
+    begin(net, 86400)
+    bank, old = Chain(net, "bank", ""), list(net.v)
+    gateway, new = bank.gateway, change_validators(net, dict(enumerate(old)), [0, 1, 2, 3], 2)
+    gateway.wipe()
+    shutil.copy(new[0].home / "genesis.json", net.genesis)
+    bring_back([gateway])
+    bank.make(b"note")
+    gateway.copy_disk()
+    gateway.wipe()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    shutil.copy(old[0].home / "genesis.json", net.genesis)
+    bring_back([gateway])
+    each(Server.kill, [gateway, *old])
+    gateway.start()
+    return bool(gateway.whole(20))
+
+
 CASES = (
+    *(import_of_a_late_disk, marked_mount_point, mount_point_after_a_restore, restart_after_a_later_backup),
     *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
     *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
     *(absent_archive, mail_behind_a_gap, mail_below_the_tip, backups_of_a_later_epoch),

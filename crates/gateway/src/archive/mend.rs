@@ -48,7 +48,7 @@ impl Gateway {
             let tried = self
                 .in_archive(|it, network| it.import(&it.root.join("import"), network).map(Some))
                 .await;
-            archive.is_imported.send_replace(true);
+            archive.is_imported.send_replace(tried.is_ok());
             if tried.is_ok() {
                 return;
             }

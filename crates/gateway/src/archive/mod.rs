@@ -78,7 +78,7 @@ fn spelling(root: &Path) -> Vec<u8> {
 }
 
 impl Archive {
-    /// Refuses an empty mount point, in which blocks would be hidden once the disk is back.
+    /// Refuses a bare mount point, in which blocks would be hidden once the disk is back.
     pub fn open_for(
         data: &Path,
         root: &Path,
@@ -86,7 +86,11 @@ impl Archive {
         chain: &ChainName,
     ) -> Result<Self, DiskError> {
         let note = data.join(ARCHIVE_NOTE);
-        if fs::read(&note).is_ok_and(|it| it == spelling(root)) && entries(root)?.is_empty() {
+        let may_be_ours =
+            |it: &PathBuf| it.is_dir() || it.ends_with("owner") || it.ends_with("import");
+        if fs::read(&note).is_ok_and(|it| it == spelling(root))
+            && !entries(root)?.iter().any(may_be_ours)
+        {
             return Err(DiskError::ArchiveAway(root.into(), note));
         }
         Self::open(root, network, chain)
