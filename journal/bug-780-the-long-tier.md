@@ -46,4 +46,6 @@ The steps ran one by one beside many builds, with a load average of 150 to 350. 
 **Entries go to two leaders.** Among 22 and 31 validators, about 700 runs and over three core-hours gave at most 37.2 s, which was 27 times the control. The stall lasts a lap of leaders at most.
 A stall four times as long was a wrong idea: silent liars set it off too, so it was undone. The unchanged patch is now sought among 64 validators, and found in run 12.
 
+On quieter cores, `retires` and `no_hints` then held on 71161f8b, with longest waits of 5.9 and 11.2 s.
+
 **The runner** now builds incrementally, and judges each patch while it builds the next. The real networks have three lines of quiet cores, since two of their steps took 38 and 68 minutes. The first release is built before them, and not inside a test.

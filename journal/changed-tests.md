@@ -793,3 +793,8 @@ Two promises were reworded.
 |---|---|---|
 | P232 | Stronger, since it promises a least room. But after a start or a failover that can be 5 blocks of a default chain, which is the recorded cost of bug 1585's fix. | "Where the system gives less" names only the 21. Name the 5 too. |
 | P234 | Stronger. No other block may take the place below a sound queued one. | |
+
+## After that review
+
+`genesis_after_more_moves` has its assertion back, and `padded_votes_cannot_swell…` its 20,000 bytes for the padded ballots. The gateway's harness fails on a panic's 500, and the outside judge's own test has a 500.
+`a_post_that_there_is_no_room_to_read…` has five tries for its 429, which is still milder than one. The planted stall of entries has its first form again, and is sought among 64 validators. Nobody else has checked these edits.

@@ -9,6 +9,7 @@ from typing import Any, Callable
 from acts import bring_back, each
 from check import load
 from net import SAVED, Net, Server, rules
+from postman import until
 
 CONTROL = "--control" in sys.argv
 
@@ -238,8 +239,16 @@ def raise_after_a_distant_cut(net: Net) -> bool:
     net.found(pace_ms=40)
     for chain in "ab":
         net.register(chain, "--bundle-bytes", 20_000, interval_ms=6000)
-    for chain, *options in (("a", 10_000, "--from=1000"), ("a", 5_000_000, "--from=1"), ("b", 5_000_000)):
+
+    def set_bundles(chain: str, *options: object) -> None:
         assert net.cli("chain", "limits", chain, "--key", "registrar.key", "--bundle-bytes", *options)["code"] == 0
+
+    set_bundles("a", 10_000, "--from=18")
+    gateway = net.gateway("a")
+    for _ in range(18):
+        until("it is final", lambda: net.ask(gateway, "/v1/chains/a/blocks?wait=final", b"\0\0a")["status"] == 200)
+    set_bundles("a", 5_000_000)
+    set_bundles("b", 5_000_000)
     cut, never_cut = (net.ask(net.v[0], f"/v1/chains/{chain}")["got"]["allowance"] for chain in "ab")
     print(cut, never_cut)
     return bool(cut == never_cut)

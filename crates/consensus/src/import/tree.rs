@@ -214,6 +214,7 @@ impl Tree {
     }
 
     pub fn move_to(&mut self, tip: Tip) {
+        self.spilled = 0;
         // Views rise along the chain, so this also clears blocks that lie about their height.
         self.nodes.retain(|_, node| {
             node.block.header.height > tip.height() && node.block.header.view > tip.view()
