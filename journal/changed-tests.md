@@ -797,4 +797,8 @@ Two promises were reworded.
 ## After that review
 
 `genesis_after_more_moves` has its assertion back, and `padded_votes_cannot_swell…` its 20,000 bytes for the padded ballots. The gateway's harness fails on a panic's 500, and the outside judge's own test has a 500.
-`a_post_that_there_is_no_room_to_read…` has five tries for its 429, which is still milder than one. The planted stall of entries has its first form again, and is sought among 64 validators. Nobody else has checked these edits.
+`a_post_that_there_is_no_room_to_read…` has five tries for its 429, which is still milder than one. The planted stall of entries has its first form again, and is sought among 64 validators.
+
+A model that wrote none of these edits found them stricter than before, apart from two. The planted stall is **milder**, since the search still misses it among 31. Without the patch, the strategy that finds it gives 6.3 s.
+`a_block_that_overruns_its_time_is_turned_away` is **milder** too. Its set-up once measured 32 ms for a block that usually counts 80, so the block now has three times the work.
+The likely cause is that `scaled` in the sandbox trusts one benchmark of 1 ms. Taking the least of several would make lapses likelier on busy machines, and has not been tried.
