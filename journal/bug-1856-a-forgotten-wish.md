@@ -4,6 +4,19 @@
 
 **The cause.** What was asked of a bundle is only in memory.
 
-The gateway then cannot tell it from the bundle of [bug 1587](bug-1587-another-envelope.md), and nor could a standby if that were on disk. Its `wrong-mail` is true, and to prepare again gives the first block. The manual promised more, and now says this.
+**The first try** changed only the manual.
 
-The case `same_body_other_messages` demands that answer for a bundle that the gateway has not prepared.
+**The fix.** The last 1,024 wishes are in the file `wishes`, which is synced before `/prepare` answers.
+
+| option | |
+|---|---|
+| Append a record for each request | Two callers can get one bundle. If the stricter one's record were damaged, it would get 200 for what it had not asked for, which is [bug 1587](bug-1587-another-envelope.md). |
+| Replace one sealed file | It takes two syncs and the whole list for each request. |
+| **One sealed slot for each bundle, written in place** | Chosen. Damage forgets a bundle whole, which costs one request. |
+
+**The test** is the case `second_envelope_after_a_restart`, which failed before. `twins_with_other_messages` demanded `wrong-mail` for bundles of which nothing was asked. It now names a `take` for half of them, and demands each half's answer.
+
+**The cost.** On a chain with mail, `/prepare` takes one sync, and waits for a stalled disk.
+
+**What is left** is a gateway that has not prepared the bundle. A caller that named a `take` and one that did not send it the same bytes, and need different answers.
+So it gives `wrong-mail`, and to prepare again gives the first block. Only a wish within the envelope would tell them apart, which changes the protocol. The case `second_envelope_at_a_standby` is expected to fail.

@@ -4,4 +4,6 @@
 
 **The cause.** [The fix of 1829](bug-1829-a-lapsed-block-was-rebuilt.md) asked for the status of every held block. Unless its parent is a tip, that takes the earlier epochs.
 
-**The fix.** It asks only about children of the included tip, which costs nothing. No test of CI shows it yet.
+**The fix.** It asks only about children of the included tip, which costs nothing.
+
+**The test** is the case `lost_line_old_silence`.

@@ -4,4 +4,6 @@
 
 **The cause.** The gateway looked at the ancestors of such a block only above the final tip.
 
-**The fix.** It also looks below, which can delay that end by 2 s. No test of CI shows it yet.
+**The fix.** It also looks below, which can delay that end by 2 s.
+
+**The test** is `a_losers_children_are_orphans_although_the_winning_line_has_their_bodies`.

@@ -347,8 +347,27 @@ def unfetched_partner(net: Net) -> bool:
     return bool(west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 5)
 
 
+def outbox_past_a_stranded_message(net: Net) -> bool:
+    """The sixth of seven messages is lost, so after a change the fifth has no proof. The outbox gives all others, and
+    the inbox shows that a short letter was not the last (P304; bug 2100)."""
+    begin(net, 10)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    shop.gateway.kill()
+    blocks = [bank.make(paying(*numbers)) for numbers in ([0] * 5, [1], [2])]
+    outlast(net, blocks[-1])
+    bank.gateway.lose("mail/out/2")
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 4], 2)
+    sleep(12)  # The old epoch's proofs count for the retention at most.
+    bring_back(net.gateways)
+    assert hand_over(bank, shop, 0) == PAYMENTS[:1] * 4
+    assert shop.peer("bank")["waiting"] == 7
+    letter = bank.insist("/outbox/shop?after=4").body
+    shop.insist("/inbox", letter)
+    return PAYMENTS[2] in letter and PAYMENTS[0] not in letter
+
+
 CASES = (
-    *(current_inbox, unfetched_partner),
+    *(current_inbox, unfetched_partner, outbox_past_a_stranded_message),
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
     *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
     *(vanished_mail, archived_mail, imported_mailbox, longer_letter, overlapping_letters),

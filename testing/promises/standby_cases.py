@@ -6,10 +6,11 @@ import time
 
 from acts import bring_back, each
 from failover_cases import standby_of
+from gateway_cases import post, slow_chain, stage, update
 from kept_mail_cases import begin, change_validators
 from letter_cases import queue
 from net import HERE, Net, Server, at_once
-from postman import Chain, sending, until
+from postman import POSTMAN, ZERO, Chain, sending, until
 
 
 def past_a_deadline(net: Net) -> bool:
@@ -83,8 +84,13 @@ def rival_like_an_envelope(net: Net) -> bool:
     begin(net, 86400)
     bank, notary = Chain(net, "bank", ""), Chain(net, "notary", "", module=net.module(1))
     parent = notary.make(b"\0\0pay")["parent"]
-    answer = notary.insist(f"/blocks?parent={parent}", bank.insist("/prepare", b"\0\0pay").body, 409)
-    return bool(answer.json()["code"] == "wrong-parent")
+    rival = bank.insist("/prepare", b"\0\0pay").body
+    notary.insist(f"/blocks?parent={parent}", rival, 409, "wrong-parent")
+    # With mail it may be the winner's body. A team whose body it is hears the truth at its next step.
+    update(net, "upgrade", "notary", POSTMAN, "--key", "owner.key")
+    until("it has the new rules", lambda: notary.insist("/prepare", b"body").body != b"body")
+    notary.insist(f"/blocks?parent={parent}", rival, 409, "wrong-mail")
+    return bool(notary.insist(f"/prepare?parent={parent}", rival, 409, "wrong-parent"))
 
 
 def archived_under_its_first_id(net: Net) -> bool:
@@ -103,7 +109,109 @@ def archived_under_its_first_id(net: Net) -> bool:
     return shop.call(f"/v1/blocks/{block}/proof").status == 200
 
 
+def final_under_its_first_id(net: Net) -> bool:
+    """A block is dropped among five validators, and a standby makes it final among four. Its first gateway
+    has its proof and builds on it, also once the bundle has expired (bug 1886)."""
+    begin(net, 30)
+    shop = Chain(net, "shop", "", "--burst", 1, every_ms=3_600_000, module=net.module(1))
+    first, parent = shop.gateway, shop.make(b"\0\0first")["id"]
+    block = queue(shop, parent, b"\0\0pay")
+    first.kill()
+    five = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+    update(net, "producers", "shop", net.keys["b"], "--key", "owner.key")
+    first.start()
+    until("it is dropped", lambda: stage(net, first, block) == "dropped")
+    assert shop.insist(f"/v1/blocks/{block}").json()["replaces"] == block
+    first.kill()
+    four = change_validators(net, five, [0, 1, 2, 3], 3)
+    shutil.copy(four[0].home / "genesis.json", net.genesis)
+    update(net, "producers", "shop", net.keys["a"], "--key", "owner.key")
+    shop.gateway = standby_of(net, "shop")
+    bring_back([first])
+    update(net, "limits", "shop", "--key", "registrar.key", "--interval-ms", 200)
+    assert shop.make(b"\0\0pay", f"parent={parent}")["id"] == block
+    until("it has expired", lambda: shop.call(f"/v1/blocks/{block}/bundle").status == 410, 200)
+    shop.gateway = first
+    assert shop.insist(f"/v1/blocks/{block}/proof").json()["ruling"]["block"] == block
+    assert shop.make(b"\0\0next", f"parent={block}")["parent"] == block
+    first.kill()
+    bring_back([first])
+    return stage(net, first, block) == "final"
+
+
+def second_envelopes(net: Net) -> tuple[Chain, str, list[bytes]]:
+    """A body is final with one message. It was also prepared freely, with none, and with two for one of two callers."""
+    begin(net, 86400)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
+    bank.make(sending([("shop", b"pay 0"), ("shop", b"pay 1")]))
+    until("both are ready", lambda: shop.peer("bank").get("ready") == 2)
+    time_ms = shop.insist("/inbox").json()["time_ms"]
+    queries = "", "&take=", f"&time_ms={time_ms}&take=bank:2", f"&time_ms={time_ms}"
+    until("time has passed", lambda: shop.insist("/inbox").json()["time_ms"] > time_ms)
+    bundles = [shop.insist(f"/prepare?parent={ZERO}{query}", b"").body for query in queries]
+    assert bundles[2] == bundles[3]
+    return shop, shop.make(b"", f"time_ms={time_ms}&take=bank:1")["id"], bundles[:3]
+
+
+def second_envelope_after_a_restart(net: Net) -> bool:
+    """A restart does not forget what was asked of a bundle, and damage invents nothing (P114; bug 1856)."""
+    shop, block, (free, *chosen) = second_envelopes(net)
+    for is_damaged in (False, True):
+        shop.gateway.kill()
+        if is_damaged:
+            shop.gateway.damage("flip", "wishes", flips=2)
+        bring_back([shop.gateway])
+        for bundle in chosen:
+            shop.insist(f"/blocks?parent={ZERO}", bundle, 409, "wrong-mail")
+        assert is_damaged or shop.insist(f"/blocks?parent={ZERO}", free).json()["id"] == block
+    return True
+
+
+def second_envelope_at_a_standby(net: Net) -> bool:
+    """The same at a gateway that has not prepared it (bug 1856)."""
+    shop, block, (free, *_) = second_envelopes(net)
+    shop.gateway = standby_of(net, "shop")
+    assert queue(shop, ZERO, b"") == block
+    answer = shop.call(f"/blocks?parent={ZERO}", free).json()
+    assert answer.get("id") == block or answer["code"] == "wrong-mail"
+    return "code" not in answer
+
+
+def debt_before_a_start(net: Net) -> bool:
+    """After a restart or a failover, no block is taken that would wait 100 s for a heavy one (bug 1858)."""
+    begin(net, 86400)
+    terms, statuses = ("--mean-bundle-bytes", 100_000, "--bundle-bytes", 800_000, "--burst", 1), []
+    for name, size in ("heavy", 800_000), ("light", 100_000):
+        net.register(name, *terms, interval_ms=25_000)
+        gateways = [net.gateway(name), *([standby_of(net, name)] if name == "heavy" else [])]
+        assert net.ask(gateways[0], f"/v1/chains/{name}/blocks?wait=final", bytes(size))["status"] == 200
+        gateways[0].kill()
+        bring_back(gateways[:1])
+    time.sleep(22)  # Until then, even a light block leaves no room.
+    for gateway in net.gateways:
+        statuses.append(net.ask(gateway, f"/v1/chains/{gateway.chain}/blocks", bytes(4))["status"])
+    print("the restarted gateway, the standby and the light chain's gateway said", statuses)
+    return statuses == [429, 429, 200]
+
+
+def lost_line_old_silence(net: Net) -> bool:
+    """A gateway takes up this epoch's lost blocks while half of the old validators are off (bug 1880)."""
+    gateway, _ = slow_chain(net)
+    old = dict(enumerate(net.v))
+    change_validators(net, old, [0, 1, 2, 3], 2)
+    until("it has followed", lambda: list(gateway.data.glob("epoch-2/whole-before-*")))
+    gateway.copy_disk()
+    ids = [post(net, gateway, b"pay %d" % number, "cpu_ms=100")["id"] for number in range(4)]
+    assert all(net.until_stored(gateway, block) for block in ids)
+    gateway.roll_back()
+    each(Server.kill, [old[0], old[1]])
+    gateway.start()
+    print(answer := post(net, gateway, b"next", ""))
+    return bool(answer.get("parent") == ids[-1])
+
+
 CASES = (
     *(past_a_deadline, two_takes_at_once, undecided_parent, new_chain_old_silence),
-    *(rival_like_an_envelope, archived_under_its_first_id),
+    *(rival_like_an_envelope, archived_under_its_first_id, final_under_its_first_id),
+    *(second_envelope_after_a_restart, second_envelope_at_a_standby, debt_before_a_start, lost_line_old_silence),
 )

@@ -28,12 +28,13 @@ impl Basis {
     }
 
     /// A rejection without a version rests on other chains too. It is current only once no synced
-    /// validator can still go by a state from before the update was signed.
-    fn is_current(&self, rejection: &Problem, longest_lag: Duration) -> bool {
+    /// validator can still go by a state from before the update was signed. An answer may be
+    /// read long after it was given, so it is as old as its request.
+    fn is_current(&self, rejection: &Problem, asked: Instant, longest_lag: Duration) -> bool {
         match rejection.chain_updates {
             _ if rejection.code == Code::Stale => false,
             Some(version) => version == self.chain_updates,
-            None => self.since.elapsed() > longest_lag,
+            None => asked >= self.since + longest_lag,
         }
     }
 }
@@ -77,6 +78,7 @@ impl Client {
         let longest_lag = Duration::from_millis(self.validator_set().params().stall_ms());
         let obstacle = &Mutex::new(None);
         let post = |at| async move {
+            let asked = Instant::now();
             match self.post(at, "/v1/orders", signed).await {
                 Err(Error::Problem(no)) if is_yes(&no) => Ok(()),
                 Err(busy) if busy.code() == Some(Code::Busy) => {
@@ -84,7 +86,7 @@ impl Client {
                     Err(busy)
                 }
                 Err(Error::Problem(no))
-                    if !no.code.is_passing() && !basis.is_current(&no, longest_lag) =>
+                    if !no.code.is_passing() && !basis.is_current(&no, asked, longest_lag) =>
                 {
                     Err(Code::Unavailable
                         .because(format!("under other terms, perhaps: {no}"))

@@ -42,12 +42,17 @@ pub(crate) fn have_one_body(one: &Header, other: &Header, may_span_epochs: bool)
     }
 }
 
-/// Whether the block of `header` has this bundle, or its body. Either may lack an envelope.
+/// Whether the block of `header` has this bundle, or its body. Either may lack an envelope, and what
+/// only looks like one is opened too.
 pub fn has_body(validator_set: &ValidatorSet, header: &Header, bundle: &Bytes) -> bool {
     let body = Opened::new(bundle).ok().map(|it| it.body);
+    body.iter().chain([bundle]).any(|it| is_body(validator_set, header, it))
+}
+
+fn is_body(validator_set: &ValidatorSet, header: &Header, body: &Bytes) -> bool {
     match &header.mail {
-        Some(mail) => mail.body == Mail::hash_of(body.as_ref().unwrap_or(bundle)),
-        None => body.iter().chain([bundle]).any(|it| describes(validator_set, header, it)),
+        Some(mail) => mail.body == Mail::hash_of(body),
+        None => describes(validator_set, header, body),
     }
 }
 
@@ -79,7 +84,8 @@ impl Client {
         }
         let (bundle, validator_set) =
             (self.bundle(winner.id()).await?, self.validator_set().clone());
-        Ok(blocking(move || has_body(&validator_set, &header, &bundle)).await)
+        let has_it = if winner.mail.is_some() { has_body } else { is_body };
+        Ok(blocking(move || has_it(&validator_set, &header, &bundle)).await)
     }
 
     /// Whether the final block of `proof` is known to be a rival of block `id`, and not its twin.

@@ -176,6 +176,7 @@ impl Gateway {
             self.is_still_newest(parent)?;
             return self.enqueue(draft).await;
         }
+        self.weigh_tip(&terms).await;
         self.may_take(&terms, is_sure, parent, &post)?;
         let draft = self.draft(&terms, parent, post).await?;
         let known = self.ledger.borrow().status(draft.id());
@@ -260,6 +261,10 @@ impl Gateway {
             ),
         };
         let (has_its_bundle, is_same, has_its_body) = blocking(compare).await;
+        let has_its_body = has_its_body
+            && (has_its_bundle
+                || child.header.mail.is_some()
+                || self.may_be_prepared(terms, child.number, bundle.clone()).await?);
         if child.parent != parent.id && (has_its_bundle || has_its_body) {
             return Err(self.unless_a_twin(parent).await);
         }

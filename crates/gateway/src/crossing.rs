@@ -240,7 +240,8 @@ impl Reads for Newest {
         hint: Hint,
     ) -> Result<BlockStatus, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let (id, as_final) = (it.twin_of(id), |it| BlockStatus::new(&it, Stage::Final));
+            let (id, as_final) =
+                (it.present_id(id).await, |it| BlockStatus::new(&it, Stage::Final));
             let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
             let status = or_network(kept, it.block(id, until, wait, hint)).await?;
             Ok::<_, Problem>(
@@ -252,7 +253,7 @@ impl Reads for Newest {
 
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let id = it.twin_of(id);
+            let id = it.present_id(id).await;
             or_network(it.kept_bundle(id).await, it.bundle(id, caller)).await
         };
         self.0.across(read).await
@@ -260,7 +261,7 @@ impl Reads for Newest {
 
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let id = it.twin_of(id);
+            let id = it.present_id(id).await;
             or_network(it.kept_proof(id).await, it.ruling(id, wait)).await
         };
         self.0.across(read).await

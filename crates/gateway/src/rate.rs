@@ -3,16 +3,26 @@
 //! The terms do not show how much of the burst is spent, so the gateway counts the inclusions that it
 //! sees. It goes by the reserved rate, although the relay chain lets a chain catch up faster.
 
-use crate::Ledger;
+use crate::{Gateway, Ledger};
 use lattice_http::{Code, Problem, wire::ChainInfo};
-use lattice_protocol::{CREDIT_MS, queue};
-use std::time::Instant;
+use lattice_protocol::{CREDIT_MS, Header, Tip, queue};
+use std::time::{Duration, Instant};
+
+/// How long a post waits for the weight of a block before it.
+const WEIGHING_TIME: Duration = Duration::from_secs(2);
 
 /// What the chain had spent of its burst, as a time, and when.
-#[derive(Default)]
-pub(super) struct Rate(Option<(u64, Instant)>);
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Spent(Option<(u64, Instant)>);
 
-impl Rate {
+#[derive(Default)]
+pub(super) struct Rate {
+    known: Spent,
+    /// What it would be if the newest included block, whose header is lacking, were as heavy as any.
+    feared: Spent,
+}
+
+impl Spent {
     fn spent_ms(&self, terms: &ChainInfo, now: Instant) -> u64 {
         let left = |(ms, at): (u64, _)| {
             let most_ms =
@@ -43,35 +53,85 @@ impl Ledger {
         };
         let weight_ms =
             |number| known_ms(number).unwrap_or(lattice_relay::most_weight_ms(&terms.allowance));
-        // A debt that was only guessed would keep posts out after each start.
-        let most_ms =
-            burst_ms(terms) + debt_ms(terms, known_ms(terms.included.number).unwrap_or(0));
         let seen = self.terms.as_ref().map_or(0, |last| last.included.number);
         // All that a start finds may have been included just now.
         let numbers = (seen + 1..=terms.included.number).rev().take(terms.burst as usize);
         let charge_ms = numbers.map(weight_ms).fold(0, u64::saturating_add);
-        let spent_ms = self.rate.spent_ms(terms, at).saturating_add(charge_ms).min(most_ms);
-        self.rate = Rate(Some((spent_ms, at)));
+        let charged = |it: Spent| it.spent_ms(terms, at).saturating_add(charge_ms);
+        let (spent_ms, last_ms) = (charged(self.rate.known), known_ms(terms.included.number));
+        let now = |ms| Spent(Some((ms, at)));
+        self.rate = if seen == terms.included.number {
+            Rate { known: now(spent_ms), feared: now(charged(self.rate.feared)) }
+        } else {
+            // A debt that was only guessed would keep posts out after each start.
+            let known = now(spent_ms.min(burst_ms(terms) + debt_ms(terms, last_ms.unwrap_or(0))));
+            Rate { known, feared: now(if last_ms.is_some() { 0 } else { spent_ms }) }
+        };
+    }
+
+    /// The newest included block has this `header`, and is at least so old.
+    fn weigh(&mut self, header: &Header, age_ms: u64) {
+        let Some(terms) = self.terms.as_ref().ok().filter(|it| it.included == header.tip()) else {
+            return;
+        };
+        let weight_ms = lattice_relay::weight_ms(&terms.allowance, header);
+        let most_ms = (burst_ms(terms) + debt_ms(terms, weight_ms)).saturating_sub(age_ms);
+        let now = Instant::now();
+        let [known_ms, feared_ms] =
+            [self.rate.known, self.rate.feared].map(|it| it.spent_ms(terms, now));
+        let known = Spent(Some((known_ms.max(feared_ms.min(most_ms)), now)));
+        self.rate = Rate { known, feared: Spent::default() };
     }
 
     /// The rate may take half of a block's minute, since liars can take the other half. A chain with
     /// a longer interval has given that up, and only the length of its queue is limited.
-    pub(super) fn has_room(&self, terms: &ChainInfo) -> Result<(), Problem> {
-        let (most, interval_ms) = (queue(terms.interval_ms), u64::from(terms.interval_ms));
+    fn would_wait_long(&self, terms: &ChainInfo, spent: Spent) -> bool {
+        let interval_ms = u64::from(terms.interval_ms);
         let waiting = self.alive.range(terms.included.number + 1..);
         let weights = waiting.map(|(_, it)| lattice_relay::weight_ms(&terms.allowance, &it.header));
-        let due_ms = weights.fold(self.rate.spent_ms(terms, Instant::now()), u64::saturating_add);
+        let due_ms = weights.fold(spent.spent_ms(terms, Instant::now()), u64::saturating_add);
+        interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(terms) - interval_ms
+    }
+
+    pub(super) fn has_room(&self, terms: &ChainInfo) -> Result<(), Problem> {
+        let (most, interval_ms) = (queue(terms.interval_ms), u64::from(terms.interval_ms));
         let why = if self.gap().is_some() {
             // The blocks above it wait only for the post that fills it.
             return Ok(());
         } else if self.alive.len() as u64 >= most {
             format!("{most} blocks are waiting to be final")
-        } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(terms) - interval_ms {
+        } else if self.would_wait_long(terms, self.rate.known) {
             format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)
         } else {
             return Ok(());
         };
         Err(Code::Busy.because(why).retry_in(interval_ms))
+    }
+}
+
+impl Gateway {
+    /// Fetches the newest included block's header, if its weight decides whether there is room.
+    pub(super) async fn weigh_tip(&self, terms: &ChainInfo) {
+        let decides =
+            |it: &Ledger| it.would_wait_long(terms, it.rate.feared) && it.has_room(terms).is_ok();
+        if decides(&self.ledger.borrow())
+            && let Ok(Ok((header, age_ms))) =
+                tokio::time::timeout(WEIGHING_TIME, self.with_age(terms.included)).await
+        {
+            self.change(|ledger| ledger.weigh(&header, age_ms));
+        }
+    }
+
+    /// An included block's header, and for how long it has been final.
+    async fn with_age(&self, block: Tip) -> Result<(Header, u64), Problem> {
+        if block.number > self.ledger.borrow().final_number() {
+            return Ok((self.header_of(block).await?, 0));
+        }
+        let height = self.ledger.borrow().freshness.height;
+        let now = async { Ok(self.client.relay_time(&self.chain, height).await?) };
+        let (proof, now_ms) = tokio::try_join!(self.due_proof(block.number), now)?;
+        let ruled = proof.finality_certificate.headers.first();
+        Ok((proof.header, ruled.map_or(0, |it| now_ms.saturating_sub(it.time_ms))))
     }
 }
 

@@ -156,7 +156,7 @@ async fn post_block(
     let mut was_placed = false;
     let (gateway, mut status) = loop {
         let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
-        let (parent, taker) = (options.parent.map(|id| gateway.twin_of(id)), gateway.clone());
+        let (parent, taker) = (gateway.present_parent(options.parent).await, gateway.clone());
         let mut post = Post {
             bundle: bundle.clone(),
             parent,
@@ -209,7 +209,7 @@ async fn post_block(
         // The block is accepted, so whatever cuts the wait short, the answer is its status.
         let (id, limit) = (status.id, Duration::from_millis(limit));
         let reached = gateway.across(|it| async move {
-            Some(as_asked(it.reached(it.twin_of(id), awaited, limit).await?, id))
+            Some(as_asked(it.reached(it.present_id(id).await, awaited, limit).await?, id))
         });
         status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
     }

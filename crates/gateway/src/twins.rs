@@ -41,6 +41,41 @@ fn may_have_a_twin(block: BlockId) -> Problem {
 }
 
 impl Gateway {
+    /// The id that a caller's `id` stands for. Its twin may have ended, and another gateway may then have
+    /// had it included under that very id, among as many validators as at first.
+    pub(super) async fn present_id(&self, id: BlockId) -> BlockId {
+        let twin = self.twin_of(id);
+        let goes_on = |id| {
+            let status = self.ledger.borrow().status(id);
+            status.is_some_and(|it| it.stage <= Stage::Final)
+        };
+        if twin == id || goes_on(twin) {
+            return twin;
+        }
+        for id in [twin, id] {
+            let is_tip = self.ledger.borrow().finalized.is_some_and(|tip| tip.id == id);
+            if is_tip || goes_on(id) || matches!(self.kept_header_of(id).await, Ok(Some(_))) {
+                return id;
+            }
+        }
+        let is_included = async |id| {
+            let status = self.questions.block(id, Care::Polling).await;
+            status.is_ok_and(|it| (Stage::Included..=Stage::Final).contains(&it.stage))
+        };
+        let search = async {
+            tokio::select! {
+                true = is_included(twin) => twin,
+                is_included = is_included(id) => if is_included { id } else { twin },
+            }
+        };
+        // A denial takes the earlier epochs, which may be off.
+        tokio::time::timeout(TWIN_TIME, Box::pin(search)).await.unwrap_or(twin)
+    }
+
+    pub(super) async fn present_parent(&self, named: Option<BlockId>) -> Option<BlockId> {
+        Some(self.present_id(named?).await)
+    }
+
     /// Why nothing is built on `parent`, whose number another block has.
     pub(super) async fn unless_a_twin(&self, parent: Tip) -> Problem {
         match self.fate(parent.id).await {

@@ -1,6 +1,9 @@
 //! A chain update is "rejected" only under the terms that its sender knows.
 
-use crate::{NETWORK, among_liars};
+use crate::{
+    NETWORK, after, among_liars,
+    network::{Network, ROUND_TRIP},
+};
 use axum::response::IntoResponse;
 use lattice_client::{Basis, Code, Problem};
 use lattice_protocol::{ChainUpdate, SignedChainUpdate};
@@ -53,4 +56,19 @@ async fn a_rejection_without_a_version_counts_only_after_the_longest_lag() {
 
 fn rejecting(_: u16, _: &[&str]) -> axum::response::Response {
     Code::OrderRejected.because("the network is full").into_response()
+}
+
+/// Bug 2101. The answers are given within the longest lag, and read after it.
+#[tokio::test(start_paused = true)]
+async fn a_rejection_is_as_old_as_its_request() {
+    let slowly = |request: crate::network::Request| after(ROUND_TRIP, rejecting(request.to, &[]));
+    let network = Network::new(4, "validators");
+    let (client, basis) = (network.bare_client(slowly), Basis::new(VERSION));
+    let update = ChainUpdate::SetSuspended { chain: chain(0), sequence: 1, suspended: true };
+    let signed = SignedChainUpdate::new(&network.validator_set, &network.net.registrar, update);
+    let longest_lag = Duration::from_millis(network.validator_set.params().stall_ms());
+    tokio::time::sleep(longest_lag - ROUND_TRIP / 2).await;
+    let asked = tokio::time::Instant::now();
+    let is_believed = client.chain_update(&signed, basis).await.unwrap_err().is_lasting();
+    assert!(!is_believed || asked.elapsed() >= ROUND_TRIP * 2, "the first answers were believed");
 }

@@ -268,8 +268,9 @@ impl Gateway {
         self.catch_up().await;
         self.terms().await?;
         self.until(DOUBT_TIME, Ledger::is_settled).await;
+        let parent = self.present_parent(parent).await;
         let terms = self.terms().await?;
-        let parent = self.parent(&terms, parent.map(|id| self.twin_of(id))).await?;
+        let parent = self.parent(&terms, parent).await?;
         Ok((terms, parent))
     }
 

@@ -25,6 +25,16 @@ const EXPORTED_BYTES: usize = 4 << 20;
 /// Each with the numbers of its messages.
 type Files = Vec<(Origin, Range<u64>)>;
 
+fn still_looking() -> Problem {
+    Code::Unavailable.because("the gateway is still looking for those messages")
+}
+
+impl Held {
+    fn has_looked(&self, tip: &Proof) -> bool {
+        self.is_past_whole && self.whole >= tip.header.number
+    }
+}
+
 /// What the gateway has kept for one receiver.
 pub(super) struct Outbox<'a>(pub &'a Gateway, pub &'a ChainName);
 
@@ -114,24 +124,23 @@ impl Outbox<'_> {
         sent: u64,
     ) -> Result<Option<Letter>, Problem> {
         let (Self(gateway, to), first) = (self, after.unwrap_or(0));
-        let has_looked = |it: &Held| it.is_past_whole && it.whole >= tip.header.number;
         let mut held = gateway.office.held.subscribe();
         let letter = self.at_hand(tip, after, sent).await?;
         let Range { start, end } = letter.as_ref().map_or(sent..sent, Letter::numbers);
         if start <= first && end >= sent {
             return Ok(letter);
         }
-        if timeout(5 * PAUSE, held.wait_for(has_looked)).await.is_ok() {
+        if timeout(5 * PAUSE, held.wait_for(|it| it.has_looked(tip))).await.is_ok() {
             gateway.prove_all().await?;
             return self.at_hand(tip, after, sent).await;
         }
         if start <= first || after.is_none() && gateway.received_by(to).await >= Some(start) {
             return Ok(letter);
         }
-        Err(Code::Unavailable.because("the gateway is still looking for those messages"))
+        Err(still_looking())
     }
 
-    async fn export(&self, after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
+    async fn export(&self, mut after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
         gateway.make_current().await?;
         let (client, number) = (&gateway.questions.client, gateway.ledger.borrow().final_number());
@@ -154,13 +163,23 @@ impl Outbox<'_> {
             return Ok(Some(encode(&self.silence(Silence { finality, mailbox }).await?)));
         };
         let sent = source.sent();
-        let letter = self.find(&tip, after, sent).await?;
-        let letter = letter.or_else(|| Letter::join([], &source, sent..sent).ok());
-        match letter {
-            Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => {
-                Ok(Some(encode(&client.renewed(&old, to, self).await?)))
+        loop {
+            let has_looked = gateway.office.held.borrow().has_looked(&tip);
+            let letter = self.find(&tip, after, sent).await?;
+            let old = match letter.or_else(|| Letter::join([], &source, sent..sent).ok()) {
+                Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => old,
+                letter => return Ok(letter.map(|letter| encode(&letter))),
+            };
+            match client.renewed(&old, to, self).await {
+                Err(no) if no.code() == Some(Code::Expired) && !old.messages.is_empty() => {}
+                letter => return Ok(Some(encode(&letter?))),
             }
-            letter => Ok(letter.map(|letter| encode(&letter))),
+            // They have no proof without a later message, so they are lost once that is.
+            if has_looked {
+                after = Some(old.numbers().end);
+            } else if !gateway.office.held.borrow().has_looked(&tip) {
+                return Err(still_looking());
+            }
         }
     }
 }

@@ -10,6 +10,26 @@ use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
 
 impl Gateway {
+    async fn uses_mail(&self, terms: &ChainInfo, number: u64) -> Result<bool, Problem> {
+        Ok(Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?))
+    }
+
+    /// Whether a bundle for this number may have an envelope, although the block there has none.
+    pub(crate) async fn may_be_prepared(
+        &self,
+        terms: &ChainInfo,
+        number: u64,
+        bundle: Bytes,
+    ) -> Result<bool, Problem> {
+        // The rules of final blocks are not kept.
+        let number = number.max(self.ledger.borrow().final_number() + 1);
+        let wishes = self.wishes.clone();
+        let is_known = blocking(move || wishes.of(&bundle).is_some()).await;
+        Ok(is_known
+            || self.office.held.borrow().number > 0
+            || self.uses_mail(terms, number).await?)
+    }
+
     /// The mail of a posted bundle, if it has any. A chain without mail may begin its bundles in any way.
     pub(crate) async fn open_post(
         &self,
@@ -30,9 +50,7 @@ impl Gateway {
             return Ok(None);
         }
         let before = self.header_for_mail(parent).await?.and_then(|it| it.mailbox());
-        if before.is_none()
-            && !Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?)
-        {
+        if before.is_none() && !self.uses_mail(terms, number).await? {
             return Ok(None);
         }
         let (validator_set, chain, bundle) =

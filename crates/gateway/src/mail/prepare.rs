@@ -9,13 +9,13 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use lattice_client::{Preparation, Prepared, Runner, blocking};
+use lattice_client::{Preparation, Prepared, Runner, blocking, describes};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_mail::{Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
+use lattice_mail::{Envelope, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
@@ -119,7 +119,7 @@ impl Gateway {
         if self.ledger.borrow().freshness.is_moving() {
             tokio::try_join!(self.confirm(arrived), self.relay_time(0))?;
         }
-        let parent = options.parent.map(|id| self.twin_of(id));
+        let parent = self.present_parent(options.parent).await;
         let is_current = self.ledger.borrow().may_refuse(parent, arrived);
         let attempt = || self.try_to_make(options.clone(), body.clone(), caller);
         let mut answer = attempt().await;
@@ -166,14 +166,21 @@ impl Gateway {
         body: Bytes,
         caller: Caller,
     ) -> Result<Made, Problem> {
-        let Some(mail) = &child.header.mail else {
-            return Ok(Made { bundle: body, ..Made::default() });
+        let (validator_set, header, own) =
+            (self.client.validator_set().clone(), child.header.clone(), body.clone());
+        let is_another = move || match &header.mail {
+            Some(mail) => mail.body != Mail::hash_of(&own),
+            // Its post could be sent back here for ever.
+            None => Envelope::is_before(&own) && !describes(&validator_set, &header, &own),
         };
-        if mail.body != blocking(move || Mail::hash_of(&body)).await {
+        if blocking(is_another).await {
             self.ledger.borrow().has_no_doomed_block()?;
             let BlockStatus { number, id, stage, .. } = child;
             return Err(Code::WrongParent
                 .because(format!("the chain's block {number} is another: {id}, now {stage}")));
+        }
+        if child.header.mail.is_none() {
+            return Ok(Made { bundle: body, ..Made::default() });
         }
         if child.parent != parent.id {
             return Err(self.unless_a_twin(parent).await);
@@ -235,7 +242,7 @@ impl Gateway {
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
-        self.wishes.note(&bundle, wish);
+        self.note_wish(bundle.clone(), wish).await?;
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
         self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)

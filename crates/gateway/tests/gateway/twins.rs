@@ -155,3 +155,36 @@ async fn a_repeat_on_a_queued_block_whose_twin_is_final_is_no_fork() {
     let (_, body) = gateway.patiently(&format!("parent={}", own[1].ruling.block), "c").await;
     assert_eq!(body["id"], json!(twins[2].ruling.block), "{body}");
 }
+
+/// Bug 1885. Only a reader brings the proof of the first block's rival, so the children end first.
+#[tokio::test]
+async fn a_losers_children_are_orphans_although_the_winning_line_has_their_bodies() {
+    let (validators, gateway, _archive, own) = three_blocks().await;
+    let mut line = own.clone();
+    line[0].header.bundle_bytes += 1;
+    let line = twins_of(&validators, &line);
+    let (rival, tip) = (line[0].ruling.block.to_string(), line[2].header.tip());
+    let path = format!("/v1/blocks/{rival}/proof");
+    let script = |shown: usize| {
+        let (line, rival) = (line.clone(), rival.clone());
+        validators.script(move |_, path| match path {
+            ["blocks", id, "ruling"] if *id == rival => Some(Json(&line[0]).into_response()),
+            [_, _, "final", at] if *at != "1" => {
+                Some(Json(line[..shown].get(at.parse::<usize>().ok()? - 1)?).into_response())
+            }
+            _ => None,
+        });
+    };
+    script(0);
+    until(async || (gateway.get(&path).await.0 == 200).then_some(())).await;
+    validators.chain.lock().included = tip;
+    validators.chain.lock().finalized = tip;
+    let metrics = async || {
+        gateway.http.get(format!("{}/metrics", gateway.url)).send().await.ok()?.text().await.ok()
+    };
+    until(async || metrics().await.filter(|it| it.contains("final_number 3\n"))).await;
+    script(3);
+    for child in &own[1..] {
+        assert_eq!(stage_after(&gateway, child, "received").await["stage"], "orphaned");
+    }
+}
