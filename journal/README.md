@@ -685,7 +685,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
 | [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **fixed in part** |
 | [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | **open** |
-| [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | **fixed in part** |
+| [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | fixed |
 | [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
 | [1860](bug-1860-an-archive-in-a-mount-point.md) | A gateway began a new archive in the mount point of an absent disk. | fixed |
 | [1861](bug-1861-an-import-in-an-outage.md) | A true backup of `mail` was left out if the start met an outage. | fixed |
@@ -701,11 +701,11 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1873](bug-1873-a-short-trial-got-no-worker.md) | A short trial got its seat beside a long one, but almost no worker. | fixed |
 | [1880](bug-1880-a-rebuild-asked-old-validators.md) | A starting gateway asked the old validators about its present blocks. | fixed |
 | [1881](bug-1881-an-ended-twin-ignored-wishes.md) | A repeat got 200 for a twin with another `take`. | fixed |
-| [1882](bug-1882-a-rival-like-an-envelope.md) | On a chain without mail, a rival that looks like an envelope gets `wrong-mail`. | **open** |
+| [1882](bug-1882-a-rival-like-an-envelope.md) | On a chain without mail, a rival that looks like an envelope gets `wrong-mail`. | fixed |
 | [1883](bug-1883-an-emptied-inner-archive.md) | A backup without its inner archive's files is never done. | **open** |
 | [1884](bug-1884-an-inner-archives-owner.md) | A backup does not mend an inner archive's owner. | **open** |
 | [1885](bug-1885-an-orphan-with-the-winners-body.md) | An orphan was called expired if the winning line had its body. | fixed |
-| [1886](bug-1886-an-archive-and-a-first-id.md) | An archive calls a final id dropped. | **open** |
+| [1886](bug-1886-an-archive-and-a-first-id.md) | An archive calls a final id dropped. | fixed |
 | [1890](bug-1890-a-kept-mean.md) | A mean bundle that was kept for a cut held back a later raise. | fixed |
 | [1891](bug-1891-a-failed-import-counted.md) | A message was called lost after an archive's import had failed. | fixed |
 | [1892](bug-1892-other-mount-points.md) | A gateway still began an archive in a mount point. | **fixed in part** |
@@ -735,3 +735,5 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
 | [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
 | [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
+| [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
+| [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
