@@ -28,20 +28,52 @@ fn kind_of(bytes: &[u8], is_private: bool) -> Option<&'static str> {
         text.len() == 64 && text.bytes().all(|it| it.is_ascii_hexdigit())
             || text.starts_with('{') && KEY_MEMBERS.iter().any(|name| text.contains(name))
     };
-    if bytes.split_last_chunk::<32>().is_some_and(|(body, sum)| Sha256::digest(body)[..] == sum[..])
-    {
+    if is_a_ledger(bytes) {
         Some("a ledger")
     } else {
         (is_private && crate::text(bytes).is_ok_and(|it| is_key(it.trim()))).then_some("a key")
     }
 }
 
+/// A bundle may end in its checksum too.
+fn is_a_ledger(bytes: &[u8]) -> bool {
+    bytes.split_last_chunk::<32>().is_some_and(|(body, sum)| {
+        after_a_ledger(body).is_some_and(<[u8]>::is_empty) && Sha256::digest(body)[..] == sum[..]
+    })
+}
+
+/// A ledger begins with no mark, so this skips its parts: a currency, a trie of accounts, perhaps
+/// a transfer, and perhaps a salt with partners. A test in `lattice-payments` holds it to that format.
+fn after_a_ledger(body: &[u8]) -> Option<&[u8]> {
+    let (mut rest, mut nodes) = (body.get(32..)?, 1_usize);
+    while nodes > 0 {
+        (rest, nodes) = match rest.split_first()? {
+            (0, rest) => (rest, nodes - 1),
+            (1, account) => (account.get(48..)?, nodes - 1),
+            (2, sides) => (sides, nodes + 1),
+            _ => return None,
+        };
+    }
+    rest = match rest.split_first()? {
+        (0, rest) => rest,
+        (1, transfer) => transfer.get(144..)?,
+        _ => return None,
+    };
+    let Some((count, names)) = rest.get(32..).and_then(<[u8]>::split_first_chunk) else {
+        return Some(rest);
+    };
+    (0..u32::from_le_bytes(*count)).try_fold(names, |names, _| {
+        let (length, name) = names.split_first_chunk()?;
+        name.get(u32::from_le_bytes(*length) as usize..)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn with_its_checksum() -> Vec<u8> {
-        [b"body", &Sha256::digest(b"body")[..]].concat()
+    fn with_its_checksum(body: &[u8]) -> Vec<u8> {
+        [body, &Sha256::digest(body)[..]].concat()
     }
 
     /// Bug 1870.
@@ -49,19 +81,20 @@ mod tests {
     fn a_ledger_is_kept_whoever_may_read_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("ledger");
+        let ledger = with_its_checksum(&[&[7; 32][..], &[1], &[7; 48], &[0]].concat());
         for mode in [crate::PRIVATE, 0o640, crate::PUBLIC] {
-            crate::replace(&path, &with_its_checksum(), mode).unwrap();
+            crate::replace(&path, &ledger, mode).unwrap();
             assert!(write_output(&path, b"next").is_err());
-            assert_eq!(fs::read(&path).unwrap(), with_its_checksum());
+            assert_eq!(fs::read(&path).unwrap(), ledger);
         }
     }
 
+    /// Bug 1843.
     #[test]
-    #[should_panic(expected = "it holds a ledger")] // Open bug 1843.
     fn a_bundle_that_ends_in_its_checksum_is_replaced() {
         let folder = tempfile::tempdir().unwrap();
-        for _ in 0..2 {
-            write_output(&folder.path().join("bundle"), &with_its_checksum()).unwrap();
+        for body in [&b"body"[..], &[0; 1000], &[1; 1000], &[2; 1000], b"", b"last"] {
+            write_output(&folder.path().join("bundle"), &with_its_checksum(body)).unwrap();
         }
     }
 }

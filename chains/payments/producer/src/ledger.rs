@@ -216,3 +216,27 @@ fn is_whole(accounts: &Accounts) -> bool {
         other => !matches!(other, Accounts::Hidden(_)),
     }
 }
+
+/// Bugs 1221, 1843 and 1870. `lattice_files` knows a ledger by its layout.
+#[cfg(test)]
+#[test]
+fn no_output_replaces_any_form_of_ledger() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, key) = (folder.path().join("ledger"), SigningKey::from_bytes(&[1; 32]));
+    let with = |names: &[&str]| {
+        Some(Partners { salt: [9; 32], chains: names.iter().map(|it| it.to_string()).collect() })
+    };
+    for accounts in [0, 1, 2, 200] {
+        let funds = Vec::from_iter((0..accounts).map(|it| ([it; 32], 5)));
+        let first = Ledger::found([3; 32], &funds).unwrap();
+        for last_transfer in [None, Some(first.sign(&key, [0; 32], 1))] {
+            for partners in [None, with(&[]), with(&["east", "north"])] {
+                let (state, last_transfer) = (first.state.clone(), last_transfer.clone());
+                let ledger = Ledger { state, last_transfer, partners };
+                ledger.save(&path).unwrap();
+                assert!(lattice_files::write_output(&path, b"output").is_err());
+                assert_eq!(Ledger::load(&path).unwrap(), ledger);
+            }
+        }
+    }
+}
