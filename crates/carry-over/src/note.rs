@@ -66,6 +66,12 @@ impl Note {
         Ok(())
     }
 
+    /// The suspension alone, unless that is done.
+    pub fn halt(&mut self, now: &Standing) -> Result<Option<Order>> {
+        self.update(now)?;
+        Ok((!now.terms.suspended).then(|| self.suspend(now, true)))
+    }
+
     /// The next order that stops the chain's tip, unless that is done.
     pub fn seal(&mut self, now: &Standing) -> Result<Option<Order>> {
         self.update(now)?;

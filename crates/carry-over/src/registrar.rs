@@ -8,7 +8,7 @@ use crate::{
     release_1::{Network, Order, Snapshot, Standing, snapshots_in},
     write_json,
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lattice_protocol::{ChainName, SigningKey, ValidatorSet, format};
 use std::{
@@ -36,10 +36,21 @@ const WAITS_FOR_AN_OWNER: usize = 2;
 /// A queued block is included within this, once its chain's rate allows it.
 const INCLUSION_TIME: Duration = Duration::from_secs(5);
 const CHAINS_AT_ONCE: usize = 8;
+/// A team may post just before each one.
+const SUSPENSIONS: usize = 3;
+const UNENDED: &str = "this step has not ended, and can be run again";
 
 type Notes = BTreeMap<ChainName, Note>;
 /// The sequence numbers of each chain's owner for which a signing has waited.
 type Awaited = BTreeMap<ChainName, Vec<u64>>;
+
+fn still_busy(names: &[ChainName]) -> anyhow::Error {
+    anyhow!(
+        "{} may still make blocks, and a gateway that runs would drop its queue; have their teams \
+         stop, or suspend them",
+        Vec::from_iter(names.iter().map(ChainName::to_string)).join(", ")
+    )
+}
 
 pub struct Registrar {
     network: Network,
@@ -91,17 +102,46 @@ impl Registrar {
             let plan = Plan::proposed(self.network.validator_set().genesis());
             write_json(&self.folder.join(PLAN), &plan)?;
         }
-        self.wait_for_queues().await?;
-        write_json(&path, &notes)?;
+        let notes = self.suspend_when_idle(&names, notes).await?;
         self.order_each(&names, notes, Note::seal).await.map(|_| names.len())
     }
 
-    /// A gateway that runs drops the blocks that the seal cuts off. So this returns only once every
-    /// chain has stood still for longer than one with a queue would.
-    async fn wait_for_queues(&self) -> Result<()> {
+    /// A suspended chain's gateway takes no more posts, and keeps its queue until the fuel goes. So a
+    /// chain that has moved since the look is resumed, and gets the time to empty that queue.
+    async fn suspend_when_idle(&self, names: &[ChainName], mut notes: Notes) -> Result<Notes> {
+        let mut late = Vec::new();
+        for _ in 0..SUSPENSIONS {
+            let mut open = self.wait_for_queues().await?;
+            open.retain(|it| !it.terms.suspended && names.contains(&it.name));
+            write_json(&self.folder.join(TERMS), &notes)?;
+            notes = self.order_each(names, notes, Note::halt).await?;
+            if !open.is_empty() {
+                *self.delay.borrow_mut() = "looking for blocks that were posted late".into();
+                tokio::time::sleep(self.inclusion_time()).await;
+            }
+            let all =
+                self.patiently(PATIENCE, async || Ok(self.network.standings().await?)).await?;
+            open.retain(|then| {
+                all.iter().any(|now| now.name == then.name && now.included != then.included)
+            });
+            late = Vec::from_iter(open.into_iter().map(|it| it.name));
+            if late.is_empty() {
+                return Ok(notes);
+            }
+            notes = self.order_each(&late, notes, Note::unseal).await?;
+        }
+        Err(still_busy(&late).context(UNENDED))
+    }
+
+    fn inclusion_time(&self) -> Duration {
+        let pace_ms = self.network.validator_set().params().block_time_ms;
+        INCLUSION_TIME + 3 * Duration::from_millis(pace_ms.into())
+    }
+
+    /// A gateway that runs drops the blocks that the seal cuts off. So this gives the chains only once
+    /// each has stood still for longer than one with a queue would.
+    async fn wait_for_queues(&self) -> Result<Vec<Standing>> {
         let moves = RefCell::new(BTreeMap::new());
-        let pace =
-            Duration::from_millis(self.network.validator_set().params().block_time_ms.into());
         let is_busy = |chain: &&Standing| {
             let (mut moves, now) = (moves.borrow_mut(), (chain.included, Instant::now()));
             let last = moves.entry(chain.name.clone()).or_insert(now);
@@ -110,18 +150,15 @@ impl Registrar {
             }
             // A chain that is behind may go twice as fast as its interval.
             let turn = Duration::from_millis(chain.terms.allowance.interval_ms.into()) / 2;
-            last.1.elapsed() < (turn + INCLUSION_TIME + 3 * pace).min(PATIENCE / 2)
+            last.1.elapsed() < (turn + self.inclusion_time()).min(PATIENCE / 2)
         };
         let are_still = async || {
             let all = self.network.standings().await?;
-            let busy = all.iter().filter(|chain| !chain.terms.suspended).filter(is_busy);
-            let names = Vec::from_iter(busy.map(|chain| chain.name.to_string())).join(", ");
-            ensure!(
-                names.is_empty(),
-                "{names} may still make blocks, and a gateway that runs would drop its queue; have \
-                 their teams stop, or suspend them"
-            );
-            Ok(())
+            // A suspension lets saved blocks in.
+            let busy = all.iter().filter(|chain| chain.terms.has_fuel()).filter(is_busy);
+            let names = Vec::from_iter(busy.map(|chain| chain.name.clone()));
+            ensure!(names.is_empty(), still_busy(&names));
+            Ok(all)
         };
         self.patiently(PATIENCE, are_still).await
     }
@@ -307,7 +344,7 @@ impl Registrar {
         loop {
             match attempt().await {
                 Err(why) if began.elapsed() < time => *self.delay.borrow_mut() = format!("{why:#}"),
-                ended => return ended.context("this step has not ended, and can be run again"),
+                ended => return ended.context(UNENDED),
             }
             tokio::time::sleep(PAUSE).await;
         }

@@ -2,7 +2,7 @@
 
 use crate::{
     OLD, REGISTRAR, SNAPSHOTS,
-    common::eventually,
+    common::{Running, eventually},
     history::{register, start_network},
     site::Site,
     use_free_ports,
@@ -135,18 +135,69 @@ fn a_seal_waits_for_the_queue_of_a_gateway_that_still_runs() {
     expect_final(site, &url, &queued);
 }
 
+fn signal(process: &Running, name: &str) {
+    let line = format!("kill -{name} {}", process.0.id());
+    assert!(std::process::Command::new("sh").args(["-c", &line]).status().unwrap().success());
+}
+
+/// Bug 1301.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "a block that got 200 is dropped")] // Open bug 1301.
 fn blocks_that_are_posted_as_the_seal_begins_are_kept() {
     let site = &Site::new();
     let _old = start_network(site, "--validators 4", &[]);
     register(site);
+    // Their orders come first, so the seal can be paused between its look and the order for `busy`.
+    let key = site.run("old keygen other.key");
+    for nth in 0..16 {
+        order(site, &format!("register --producer {key} a{nth} rules.wat --fuel 1000000"));
+    }
     let (_gateway, url) = site.gateway("old", OLD);
+    let mut seal = site.start("seal", &format!("new change seal {REGISTRAR} change"));
+    eventually("it has looked", || site.read("change/terms.json"));
+    signal(&seal, "STOP");
     let queued = Vec::from_iter((1..=24).map(|number| site.post(&url, "", &number.to_string())));
-    // The seal's first order, as if it had looked just before the posts.
+    signal(&seal, "CONT");
+    assert!(seal.0.wait().unwrap().success());
+    assert_eq!(chain(site, "busy")["limits"]["fuel"], 0);
+    expect_final(site, &url, &queued);
+    site.run(&format!("new change unseal {REGISTRAR} change"));
+    assert_eq!(chain(site, "busy")["suspended"], false);
+}
+
+/// Bug 1301.
+#[test]
+#[ignore = "long"]
+fn a_seal_waits_for_the_saved_blocks_of_a_suspended_chain() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let (_gateway, url) = site.gateway("old", OLD);
+    order(site, "suspend idle");
+    order(site, "suspend barred");
+    let wait = |number| if number == 8 { "wait=saved" } else { "" };
+    let queued = Vec::from_iter((1..=8).map(|it| site.post(&url, wait(it), &it.to_string())));
+    for id in &queued {
+        let stage = || site.json(&format!("{url}/v1/blocks/{id}"))["stage"].take();
+        eventually("it is saved", || (stage() != "received").then_some(()));
+    }
     order(site, "suspend busy");
     site.run(&format!("new change seal {REGISTRAR} change"));
+    expect_final(site, &url, &queued);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "a block that got 200 is dropped")] // Open bug 1301.
+fn blocks_that_no_validator_has_seen_outlast_a_seal() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let (gateway, url) = site.gateway("old", OLD);
+    let queued = Vec::from_iter((1..=24).map(|number| site.post(&url, "", &number.to_string())));
+    signal(&gateway, "STOP");
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    signal(&gateway, "CONT");
     let last = site.json(&format!("{url}/v1/blocks/{}?wait_ms=25000", queued[23]));
     assert!(last["stage"] != "dropped", "a block that got 200 is dropped");
 }
