@@ -1,5 +1,6 @@
 """Cases on the files that validators copy over HTTP and keep for good. cases.py runs them."""
 
+import json
 from time import sleep
 from typing import Any
 
@@ -65,6 +66,24 @@ def unread_heirlooms(net: Net) -> bool:
         (server.home / "aside").rename(server.data / "inherited.json")
     until("it is served", lambda: all(net.ask(it, "/v1/chains/bank/final/1")["status"] == 200 for it in new), 30)
     return answers == [503] * 4
+
+
+def stale_heirlooms(net: Net) -> bool:
+    """The proof of an older block does not pass for that of an idle chain's tip (bug 2122)."""
+    begin(net, 100)
+    bank = Chain(net, "bank", "")
+    bank.make(b"first"), bank.make(b"second")
+    stale = json.dumps({"tips": {"bank": bank.insist("/final/1").json()}, "offences": []})
+    old, new = list(net.v), list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    each(Server.kill, new)
+    for server in new:
+        (server.data / "inherited.json").write_text(stale)
+    bring_back(new)
+    until("all is inherited", lambda: all(net.ask(it, "/v1/change/inherited")["got"] is True for it in new))
+    each(Server.wipe, old)
+    each(Server.kill, new)
+    bring_back(new)
+    return all(net.ask(it, "/v1/chains/bank/final/2")["status"] == 200 for it in new)
 
 
 def heirlooms_of_a_silent_epoch(net: Net) -> bool:
@@ -166,5 +185,5 @@ def no_receipt(net: Net) -> bool:
 
 CASES = (
     *(removed_heirlooms, removed_mailboxes, unread_heirlooms, heirlooms_of_a_silent_epoch, restarted_new_disk),
-    *(mailbox_while_a_chain_is_away, no_receipt),
+    *(mailbox_while_a_chain_is_away, no_receipt, stale_heirlooms),
 )

@@ -40,7 +40,13 @@ pub struct Heirlooms {
     /// `None` until the file has been read. It may have anything until then.
     on_disk: Mutex<Option<Parts>>,
     /// What a quorum of this epoch lack too, and the old one denies or is past its time for.
-    lost: Mutex<Parts>,
+    lost: Mutex<Lost>,
+}
+
+#[derive(Default)]
+struct Lost {
+    tips: BTreeSet<ChainName>,
+    offences: bool,
 }
 
 impl Heirlooms {
@@ -66,7 +72,9 @@ impl Heirlooms {
     pub fn missing(&self, own: &ValidatorSet, state: &State) -> u64 {
         let here = self.on_disk.lock().clone().unwrap_or_default();
         let lost = self.lost.lock();
-        let lacks = |(name, _): &(_, _)| !here.tips.contains(*name) && !lost.tips.contains(*name);
+        let lacks = |(name, tip): &(_, &Tip)| {
+            here.tips.get(*name) != Some(&tip.number) && !lost.tips.contains(*name)
+        };
         let tips =
             if are_tips_due(own, state) { idle_tips(state).filter(lacks).count() } else { 0 };
         let has_an_estate = own.seats().is_some() && state.settled_age_ms().is_some();
@@ -192,7 +200,7 @@ async fn gather(
     let idle = BTreeMap::from_iter(idle_tips(&state).map(|(name, it)| (name.clone(), it.number)));
     kept.lock().tips.retain(|name, _| idle.contains_key(name));
     for (name, &number) in idle.iter().filter(|_| are_tips_due(own, &state)) {
-        if kept.lock().tips.contains_key(name) {
+        if kept.lock().has(name, number) {
             continue;
         }
         let asking = if denied.contains(name) { source.hasty() } else { source.polling() };
@@ -206,7 +214,7 @@ async fn gather(
         }
     }
     let kept = kept.lock();
-    let lacking = idle.into_keys().filter(|name| !kept.tips.contains_key(name));
+    let lacking = idle.into_iter().filter(|(name, number)| !kept.has(name, *number)).map(|it| it.0);
     kept.offences.is_some().then(|| lacking.collect())
 }
 

@@ -7,7 +7,7 @@ use lattice_protocol::{ChainName, Proof, ValidatorSet};
 use lattice_relay::ProvenOffence;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
@@ -26,6 +26,10 @@ pub struct Kept {
 }
 
 impl Kept {
+    pub fn has(&self, name: &ChainName, number: u64) -> bool {
+        self.tips.get(name).is_some_and(|it| it.header.number == number)
+    }
+
     /// What is sound in `json`.
     pub async fn parse(json: Vec<u8>, own: Arc<ValidatorSet>) -> Self {
         blocking(move || {
@@ -44,13 +48,15 @@ pub fn are_proven(all: &[ProvenOffence], own: &ValidatorSet) -> bool {
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Parts {
-    pub tips: BTreeSet<ChainName>,
+    /// With their numbers, since an earlier epoch's file has sound proofs of older tips.
+    pub tips: BTreeMap<ChainName, u64>,
     pub offences: bool,
 }
 
 impl Parts {
     pub fn of(kept: &Kept) -> Self {
-        Self { tips: kept.tips.keys().cloned().collect(), offences: kept.offences.is_some() }
+        let tips = kept.tips.iter().map(|(name, it)| (name.clone(), it.header.number));
+        Self { tips: tips.collect(), offences: kept.offences.is_some() }
     }
 }
 
