@@ -153,6 +153,74 @@ def inner_archives_owner(net: Net) -> bool:
     return ends_its_import(net, "archive/owner", other_digits(":"))
 
 
+def with_an_inner_archive(net: Net, name: str) -> Chain:
+    gateway = (chain := Chain(net, name, "")).gateway
+    gateway.kill()
+    gateway.command += ["--archive", str(gateway.data / "archive")]
+    bring_back([gateway])
+    return chain
+
+
+def whose_inner_archive(net: Net) -> bool:
+    """An archive's proofs tell a damaged owner from another chain's, which is never replaced (bug 1884)."""
+    begin(net, 86400)
+    for chain in (chains := [with_an_inner_archive(net, name) for name in ("bank", "shop")]):
+        chain.make(b"")
+        until("it is archived", (chain.gateway.data / "archive/final/0/1.json").exists)
+        chain.gateway.copy_disk()
+    gateway, theirs = chains[0].gateway, chains[1].gateway.home / "copy/archive"
+    sound = ((archive := gateway.data / "archive") / "owner").read_bytes()
+    for damage in (flip(0), other_digits(":"), bad_sector):
+        gateway.kill()
+        damage(archive / "owner")
+        shutil.copytree(gateway.home / "copy", gateway.data / "import")
+        bring_back([gateway])
+        assert (archive / "owner").read_bytes() == sound and not (gateway.data / "import").exists()
+    gateway.kill()
+    shutil.rmtree(archive)
+    shutil.copytree(theirs, archive)
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    gateway.start()
+    assert not gateway.whole() and "cannot be the archive" in gateway.last_words()
+    return all((archive / it).read_bytes() == (theirs / it).read_bytes() for it in ("owner", "final/0/1.json"))
+
+
+def implied_in_a_backup(net: Net) -> bool:
+    """A restored gateway never calls a block expired that its archive has without a proof (bug 2120)."""
+    begin(net, 10)
+    gateway = (bank := with_an_inner_archive(net, "bank")).gateway
+    blocks = [bank.make(b"note %d" % number)["id"] for number in range(3)]
+    wait_until_gone(net, "/v1/chains/bank/final/2")
+    gateway.copy_disk()
+    gateway.wipe()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    for number in (1, 2):
+        (proof := gateway.data / f"import/archive/final/0/{number}.json").write_bytes(b"")
+        proof.rename(proof.with_suffix(".implied"))
+    gateway.start()
+    deadline = net.now() + 60
+    while not (first := bank.call(f"/v1/blocks/{blocks[0]}")).settles() and net.now() < deadline:
+        sleep(0.002)
+    print(first.status, first.body[:200])
+    return bool(first.status == 200 and first.json()["stage"] == "final")
+
+
+def line_on_a_full_disk(net: Net) -> bool:
+    """Lost blocks keep their places through a start on a full disk (P53; bug 2121)."""
+    gateway, first = slow_chain(net)
+    bundles = [b"payment %d" % number for number in range(21)]
+    ids = post_line(net, gateway, first, bundles)
+    gateway.lose(*(f"queue/*-{block}" for block in ids[17:20]))
+    for disk in ("full", "sound"):
+        gateway.kill()
+        gateway.disk(disk)
+        gateway.start()
+        until("it asks for them", lambda: ids[19] in str(net.ask(gateway, "/readyz")["got"]))
+    if net.ask(gateway, f"/v1/chains/a/blocks?parent={ids[16]}", b"\0\0a sibling")["status"] != 503:
+        return False
+    return post_line(net, gateway, ids[16], bundles[17:20]) == ids[17:20]
+
+
 def later_epochs_mail(net: Net) -> bool:
     """A backup of `mail` from a later epoch than the genesis is taken, but not if it is another network's
     (bug 1582)."""
@@ -380,14 +448,20 @@ def marked_mount_point(net: Net) -> bool:
 
 
 def mount_point_after_a_restore(net: Net) -> bool:
-    """Nor by a gateway that is restored from a backup."""
+    """Nor by a gateway that is restored from a backup. The error's advice works although that stays in place."""
 
     def restore(gateway: Server) -> None:
         gateway.data.rename(gateway.home / "backup")
         gateway.data.mkdir()
         (gateway.home / "backup").rename(gateway.data / "import")
 
-    return refuses_a_mount_point(net, restore)
+    if not refuses_a_mount_point(net, restore):
+        return False
+    [gateway] = net.gateways
+    (gateway.data / "imported-1").rename(gateway.data / "import")
+    (gateway.data / "archive-path").unlink()
+    gateway.start()
+    return bool(gateway.whole())
 
 
 def restart_after_a_later_backup(net: Net) -> bool:
@@ -414,5 +488,5 @@ CASES = (
     *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
     *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
     *(absent_archive, mail_behind_a_gap, mail_below_the_tip, backups_of_a_later_epoch),
-    *(emptied_inner_archive, inner_archives_owner),
+    *(emptied_inner_archive, inner_archives_owner, whose_inner_archive, implied_in_a_backup, line_on_a_full_disk),
 )

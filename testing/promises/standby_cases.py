@@ -76,7 +76,8 @@ def new_chain_old_silence(net: Net) -> bool:
     time.sleep(20)
     print(answer := net.ask(gateway, "/readyz"))
     assert answer["status"] == 200 or "each earlier epoch" in answer["got"]["detail"]
-    return bool(answer["status"] == 200)
+    block = net.ask(gateway, "/v1/chains/b/blocks?wait=final", b"\0\0first", timeout=70)["got"]
+    return bool(answer["status"] == 200 and (block.get("number"), block.get("stage")) == (1, "final"))
 
 
 def rival_like_an_envelope(net: Net) -> bool:

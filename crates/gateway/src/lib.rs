@@ -145,11 +145,14 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let (mut client, mut lacks_an_epoch) = (client, false);
     if restore::has_backup(&data) || !restore::is_within(&data, &validator_set) {
         // Either may be from a later epoch than the genesis.
-        let newest = client.clone().newest().await;
+        let newest = restore::later::find(&client, &data).await;
         let known = vec![validator_set.clone(), newest.validator_set().clone()];
         lacks_an_epoch = restore::has_backup(&data) && restore::import(&data, known, &chain)?;
         if !restore::is_within(&data, &validator_set) {
             (validator_set, client) = (newest.validator_set().clone(), newest);
+            if restore::is_within(&data, &validator_set) {
+                restore::later::keep(&validator_set, &data);
+            }
         }
     }
     let (folder, found) = crossing::locate(&data, &validator_set)?;

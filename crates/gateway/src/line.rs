@@ -2,12 +2,12 @@
 //!
 //! The block above a gap names only its last id. Another block at its lower end would take the place of
 //! one that has got 200, and strand all above. So the queue's ids are also kept outside it, in `line`.
-//! That file is not synced: without it, a damaged file's name is all that is known.
+//! That file is synced only while there is a gap. Without it, a damaged file's name is all that is known.
 
 use crate::{
     Gateway, Ledger,
     accept::Post,
-    disk::{sealed, unsealed},
+    disk::{Disk, at, sealed, unsealed},
     ledger::lacks,
 };
 use lattice_client::{Draft, blocking};
@@ -40,14 +40,22 @@ impl Gateway {
     /// Call it at a start, and before a block joins the queue.
     pub(super) async fn note_line(&self) {
         let mut line = self.ledger.borrow().damaged.clone();
+        let has_a_gap = !line.is_empty();
         line.extend(self.ledger.borrow().alive.iter().map(|(at, it)| (*at, it.id)));
-        let path = self.epoch.folder.join(LINE);
-        if line.len() > 1 {
-            _ = blocking(move || {
-                fs::write(path, sealed(serde_json::json!(line).to_string().as_bytes()))
-            })
-            .await;
+        if line.len() < 2 {
+            return;
         }
+        let (path, json) = (self.epoch.folder.join(LINE), serde_json::json!(line).to_string());
+        let write = move |disk: &Disk| {
+            if has_a_gap {
+                return disk.write(&path, json.as_bytes());
+            }
+            let unfinished = path.with_extension(lattice_files::UNFINISHED);
+            disk.is_in_place()?;
+            let written = fs::write(&unfinished, sealed(json.as_bytes()));
+            written.and_then(|()| fs::rename(unfinished, &path)).map_err(at(&path))
+        };
+        _ = self.on_disk(write).await;
     }
 
     /// The lost block that `post` repeats, if that has rules which an upgrade has replaced since.

@@ -1,6 +1,7 @@
 //! Taking from a backup what the data directory lacks. A plain copy would replace sound files with
 //! damaged ones, and a new token with a revoked one.
 
+pub(crate) mod later;
 mod owners;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,8 @@ use std::{
 const EIO: i32 = 5;
 /// A folder for files that an import has replaced although they may yet be of use.
 const ASIDE: &str = "set-aside";
+/// The last backup's [`ARCHIVE_NOTE`].
+const IMPORTED_NOTE: &str = "imported-archive-path";
 
 pub(crate) fn has_backup(data: &Path) -> bool {
     data.join("import").symlink_metadata().is_ok()
@@ -58,6 +61,7 @@ pub(crate) fn import(
     if paths == [source.join("mail")] {
         import.mail(&ours, &source.join("mail"), &data.join("mail"))?;
     } else if ours.vet(&source)? {
+        import.archive_note(&source, data)?;
         import.all(&ours, &source, paths, data)?;
     } else {
         return Err(DiskError::Nameless(source));
@@ -92,7 +96,7 @@ fn unused(name: impl Fn(u32) -> PathBuf) -> PathBuf {
 }
 
 /// `None` for a bad sector.
-fn if_readable<T>(read: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
+pub(crate) fn if_readable<T>(read: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
     match read {
         Err(DiskError::Io(_, error)) if error.raw_os_error() == Some(EIO) => Ok(None),
         read => read.map(Some),
@@ -100,7 +104,7 @@ fn if_readable<T>(read: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
 }
 
 /// A read error may pass, and the file may have more than the backup's.
-fn set_aside(path: &Path) -> Result<(), DiskError> {
+pub(crate) fn set_aside(path: &Path) -> Result<(), DiskError> {
     let (folder, name) = (files::folder_of(path).join(ASIDE), path.file_name().unwrap_or_default());
     let aside = unused(|number| folder.join(name).with_added_extension(number.to_string()));
     tracing::warn!(path = %aside.display(), "a damaged file is set aside");
@@ -117,6 +121,18 @@ struct Import {
 }
 
 impl Import {
+    /// Only once, since a backup may stay in place after the operator has removed the note.
+    fn archive_note(&mut self, source: &Path, data: &Path) -> Result<(), DiskError> {
+        let (from, taken) = (source.join(ARCHIVE_NOTE), data.join(IMPORTED_NOTE));
+        let note = fs::read(&from).ok();
+        if !fs::exists(&from).map_err(at(&from))? || note.is_some() && note == fs::read(&taken).ok()
+        {
+            return Ok(());
+        }
+        self.file(&from, &data.join(ARCHIVE_NOTE))?;
+        note.map_or(Ok(()), |it| files::replace(&taken, &it, files::PRIVATE).map_err(at(&taken)))
+    }
+
     /// `paths` are those in the root of `source`.
     fn all(
         &mut self,
@@ -147,7 +163,7 @@ impl Import {
         // Only an archive can tell which of its files are sound.
         let newest = ours.known.iter().max_by_key(|it| it.epoch()).unwrap_or(&ours.known[0]);
         for (from, to) in std::mem::take(&mut self.archives) {
-            match Archive::open(&to, newest, ours.chain).and_then(|it| it.import(&from, newest)) {
+            match Archive::restore(&from, &to, newest, ours.chain) {
                 Ok(true) => {}
                 Ok(false) => self.put_off(&from),
                 Err(error) => self.leave_out(&from, &error.to_string()),

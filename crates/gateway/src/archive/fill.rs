@@ -169,7 +169,7 @@ impl Archive {
     }
 
     /// Marks a final block's ancestors that are here, down to `least`. Gives the lowest that it reached.
-    fn imply(
+    pub(super) fn imply(
         &self,
         network: &ValidatorSet,
         mut block: Header,

@@ -126,15 +126,7 @@ impl Archive {
             .map_err(at(&root))?;
         let mut unread = Unread::default();
         let lock = self.lock.try_clone().map_err(at(&self.root))?;
-        let (chain, readers) = (self.chain.clone(), self.readers.clone());
-        let source = Self {
-            root,
-            chain,
-            numbers: Default::default(),
-            readers,
-            lock,
-            is_imported: Default::default(),
-        };
+        let source = Self::at(&root, &self.chain, lock);
         for id in unread.names::<BlockId>(&source.root.join("blocks")) {
             if let Some((header, _)) = unread.or_default(source.block(id))
                 && header.chain == self.chain

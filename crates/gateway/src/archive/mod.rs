@@ -11,6 +11,7 @@
 //!
 //! No file changes its meaning, and each is verified when it is read.
 
+mod backup;
 mod fill;
 mod mend;
 mod reads;
@@ -77,6 +78,11 @@ fn spelling(root: &Path) -> Vec<u8> {
     plain.into_os_string().into_encoded_bytes()
 }
 
+fn owner(network: &ValidatorSet, chain: &ChainName) -> String {
+    let first = network.ancestry().last().unwrap_or(network).hash();
+    format!("archive-{}:{first}:{chain}\n", format::GATEWAY_ARCHIVE.version)
+}
+
 impl Archive {
     /// Refuses a bare mount point, in which blocks would be hidden once the disk is back.
     pub fn open_for(
@@ -114,22 +120,19 @@ impl Archive {
 
     pub fn open(root: &Path, network: &ValidatorSet, chain: &ChainName) -> Result<Self, DiskError> {
         fs::create_dir_all(root).map_err(at(root))?;
-        let first = network.ancestry().last().unwrap_or(network).hash();
-        let owner = format!("archive-{}:{first}:{chain}\n", format::GATEWAY_ARCHIVE.version);
-        let lock = claim(root, &owner).map_err(|error| match error {
+        let lock = claim(root, &owner(network, chain)).map_err(|error| match error {
             DiskError::Io(..) => error,
             _ => DiskError::ForeignArchive(root.into()),
         })?;
         lattice_files::make_folder(&root.join("final")).map_err(at(root))?;
-        let (numbers, readers) = (Mutex::default(), Semaphore::new(READERS).into());
-        Ok(Self {
-            root: root.into(),
-            chain: chain.clone(),
-            numbers,
-            readers,
-            lock,
-            is_imported: Default::default(),
-        })
+        Ok(Self::at(root, chain, lock))
+    }
+
+    /// It is only read unless `lock` is its `owner`.
+    fn at(root: &Path, chain: &ChainName, lock: File) -> Self {
+        let ((numbers, is_imported), readers) =
+            (Default::default(), Semaphore::new(READERS).into());
+        Self { root: root.into(), chain: chain.clone(), numbers, readers, lock, is_imported }
     }
 
     /// Keeps a block that is final, or may be.

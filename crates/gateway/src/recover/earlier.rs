@@ -11,7 +11,7 @@ use lattice_client::{
     Client, Problem, blocking,
     wire::{ChainInfo, Stage},
 };
-use lattice_protocol::{Header, SignedHeader, Tip, ValidatorSet};
+use lattice_protocol::{Digest, Header, SignedHeader, Tip, ValidatorSet};
 use std::{convert::Infallible, future::pending, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -44,6 +44,13 @@ impl Gateway {
             && self.client.has_retired(epoch).await
     }
 
+    /// Whether no earlier epoch can hold a block of the chain, by the word of a third and one.
+    async fn began_in(&self, epoch: &Client) -> bool {
+        let path = format!("/v1/change/earlier?chain={}", self.chain);
+        let ask = |at| epoch.get::<Option<Digest>>(at, &path);
+        epoch.agreed(epoch.certain(), ask).await == Ok(None)
+    }
+
     pub(super) async fn list_earlier(&self, terms: &ChainInfo) -> Vec<Header> {
         let (mut epoch, mut all) = (self.client.clone(), Vec::new());
         let list = async {
@@ -52,9 +59,10 @@ impl Gateway {
                     Ok(None) => return,
                     Err(_) if self.has_outlived(&epoch).await => return,
                     Ok(Some(earlier)) => {
-                        let retirement = async {
+                        let needless = async {
                             sleep(RETRY).await;
                             while !epoch.has_retired(&earlier).await
+                                && !self.began_in(&epoch).await
                                 && !self.has_outlived(&epoch).await
                             {
                                 sleep(RETRY * 4).await;
@@ -62,7 +70,7 @@ impl Gateway {
                         };
                         tokio::select! {
                             listed = self.list_held(&earlier, terms) => all.extend(listed),
-                            () = retirement => return,
+                            () = needless => return,
                         }
                         epoch = earlier;
                     }

@@ -165,13 +165,29 @@ pub async fn genesis(
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OfChain {
+    /// Answer null also if this chain was registered in this epoch.
+    chain: Option<ChainName>,
+}
+
 /// The hash of the last epoch's URLs, for as long as a block that is absent here may be there.
-#[utoipa::path(get, path = "/v1/change/earlier",
+#[utoipa::path(get, path = "/v1/change/earlier", params(OfChain),
     responses((status = 200, description = "Null once it has retired", body = Option<Digest>,
         content_type = "application/json")))]
-pub async fn earlier(State(api): State<Arc<Api>>) -> Json<Option<Digest>> {
-    let follows = api.validator.validator_set().genesis().follows.as_ref();
-    let serving = follows.filter(|_| !api.predecessor.has_retired());
+pub async fn earlier(
+    State(api): State<Arc<Api>>,
+    Query(OfChain { chain }): Query<OfChain>,
+) -> Json<Option<Digest>> {
+    let (own, state) = (api.validator.validator_set(), api.validator.state());
+    let is_new = chain.is_some_and(|name| {
+        state.chain(&name).is_some()
+            && state.arrived_tips().is_none_or(|all| !all.contains_key(&name))
+            && own.opening().is_none_or(|it| it.chain(&name).is_none())
+    });
+    let serving =
+        own.genesis().follows.as_ref().filter(|_| !is_new && !api.predecessor.has_retired());
     Json(serving.map(|follows| Proposal::hash_of(&follows.predecessor_apis)))
 }
 
