@@ -142,12 +142,14 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     if !address.ip().is_loopback() && token.is_none() {
         return Err(Error::NeedsToken(address));
     }
-    let (mut client, mut lacks_an_epoch) = (client, false);
+    let (mut client, mut import) = (client, restore::Import::default());
     if restore::has_backup(&data) || !restore::is_within(&data, &validator_set) {
         // Either may be from a later epoch than the genesis.
         let newest = restore::later::find(&client, &data).await;
         let known = vec![validator_set.clone(), newest.validator_set().clone()];
-        lacks_an_epoch = restore::has_backup(&data) && restore::import(&data, known, &chain)?;
+        if restore::has_backup(&data) {
+            import = restore::import(&data, known, &chain)?;
+        }
         if !restore::is_within(&data, &validator_set) {
             (validator_set, client) = (newest.validator_set().clone(), newest);
             if restore::is_within(&data, &validator_set) {
@@ -166,10 +168,10 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     };
     moves::recall(&client, &folder).await;
     tasks.spawn(moves::trace(first, client.clone()));
-    if lacks_an_epoch {
+    if import.lacks_an_epoch {
         // Without those letters, the outbox would call them lost.
         let newest = given.as_ref().unwrap_or(&client).clone().wait_newest().await;
-        restore::import(
+        import = restore::import(
             &data,
             vec![validator_set.clone(), newest.validator_set().clone()],
             &chain,
@@ -184,7 +186,7 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     };
     let gateway = open(client, chain, key, folders, None).await?;
     gateway.disk.archive.iter().for_each(|it| it.note_in(&data));
-    gateway.open_office(&data, senders).await?;
+    gateway.open_office(&data, senders, import.has_left_out).await?;
     gateway.wishes.recall(&data).await;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");

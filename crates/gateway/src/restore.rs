@@ -35,12 +35,12 @@ pub(crate) fn has_backup(data: &Path) -> bool {
 }
 
 /// Merges the folder `import`, and then renames it. Its files are only read. The gateway's genesis is
-/// the first of the epochs that are `known`. Returns whether some of it is of an epoch that is not.
+/// the first of the epochs that are `known`.
 pub(crate) fn import(
     data: &Path,
     known: Vec<Arc<ValidatorSet>>,
     chain: &ChainName,
-) -> Result<bool, DiskError> {
+) -> Result<Import, DiskError> {
     let source = data.join("import");
     vet_release(data).and_then(|()| vet_release(&source))?;
     let _locks = lock_all(data)?;
@@ -52,7 +52,7 @@ pub(crate) fn import(
     // A mount leaves an empty folder behind.
     if paths.is_empty() && source.is_dir() {
         tracing::warn!(folder = %source.display(), "there is no backup in it");
-        return Ok(false);
+        return Ok(Import::default());
     }
     let mut ours = Ours { known, chain };
     ours.learn(data).and_then(|()| ours.learn(&source))?;
@@ -68,7 +68,7 @@ pub(crate) fn import(
     }
     if import.has_left_out {
         tracing::warn!(folder = %source.display(), "keep the backup: the next start tries the files that were left out");
-        return Ok(import.lacks_an_epoch);
+        return Ok(import);
     }
     let spent = unused(|number| data.join(format!("imported-{number}")));
     match fs::rename(&source, &spent) {
@@ -80,7 +80,7 @@ pub(crate) fn import(
             tracing::warn!(folder = %source.display(), %error, "the backup is imported, as at each start until it is removed")
         }
     }
-    Ok(false)
+    Ok(import)
 }
 
 /// Whether `data` can have been begun in this epoch or an earlier one.
@@ -112,10 +112,11 @@ pub(crate) fn set_aside(path: &Path) -> Result<(), DiskError> {
 }
 
 #[derive(Default)]
-struct Import {
+pub(crate) struct Import {
     /// Another try might take that file.
-    has_left_out: bool,
-    lacks_an_epoch: bool,
+    pub has_left_out: bool,
+    /// Some of it is of an epoch that is not known.
+    pub lacks_an_epoch: bool,
     /// Those within the backup, each with its place in the data directory.
     archives: Vec<(PathBuf, PathBuf)>,
 }

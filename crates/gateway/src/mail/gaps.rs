@@ -82,23 +82,49 @@ impl Gateway {
     /// The mailbox counts every message up to its block, so it shows which of them the disk lacks.
     pub(super) async fn fill_gaps(&self) -> Infallible {
         drop(self.office.held.subscribe().wait_for(|held| held.number > 0).await);
-        let (number, mailbox) = {
-            let held = self.office.held.borrow();
-            (held.number, held.mailbox.clone())
-        };
+        let number = self.office.held.borrow().number;
         self.office.change(|held| (held.whole, held.is_past_whole) = (number, false));
-        tokio::join!(self.keep_later(number), self.keep_past(number, &mailbox)).0
+        tokio::join!(self.keep_later(number), self.keep_past(number)).0
     }
 
-    /// An archive may bring more with each try at its import.
-    async fn keep_past(&self, last: u64, mailbox: &Mailbox) {
-        let mut imports = self.disk.archive.as_ref().map(|it| it.is_imported.subscribe());
+    /// It begins again whenever a file is lost.
+    async fn keep_past(&self, start: u64) -> Infallible {
+        let mut held = self.office.held.subscribe();
+        loop {
+            let losses = held.borrow().losses;
+            tokio::select! {
+                never = self.look_back(start, losses) => match never {},
+                () = async { drop(held.wait_for(|it| it.losses != losses).await) } => {}
+            }
+        }
+    }
+
+    /// An archive may bring more with each try at its import, and until it has decided on all blocks up to `start`.
+    async fn look_back(&self, start: u64, losses: u64) -> Infallible {
+        let archive = self.disk.archive.as_ref();
+        let mut imports = archive.map(|it| it.is_imported.subscribe());
+        let is_filled = || archive.is_none_or(|it| it.lacks(start)[0] == 0);
         loop {
             let is_imported = imports.as_mut().is_none_or(|it| *it.borrow_and_update());
-            self.keep_lacking(last, mailbox).await;
-            self.office.change(|held| held.is_past_whole = is_imported);
-            let Some(imports) = &mut imports else { return };
-            _ = imports.changed().await;
+            let (was_filled, last, mailbox) = {
+                let (was_filled, held) = (is_filled(), self.office.held.borrow());
+                (was_filled, held.number, held.mailbox.clone())
+            };
+            self.keep_lacking(last, &mailbox).await;
+            self.office.change(|held| {
+                held.is_past_whole =
+                    is_imported && was_filled && held.losses == losses && !held.awaits_a_backup
+            });
+            let Some(imports) = &mut imports else { return std::future::pending().await };
+            let filling = async {
+                while !is_filled() {
+                    sleep(PAUSE / 4).await;
+                }
+            };
+            tokio::select! {
+                _ = imports.changed() => {}
+                () = filling, if !was_filled => {}
+            }
         }
     }
 
@@ -223,6 +249,19 @@ impl Gateway {
 }
 
 impl super::Held {
+    /// The file of `origin` no longer has its letter for `to`, so that is sought as after a start.
+    pub(super) fn lose(&mut self, origin: Origin, to: &ChainName) {
+        for (receiver, files) in &mut self.sent {
+            // An envelope's file is filled for one receiver at a time.
+            if (receiver == to || matches!(origin, Origin::Final(_)))
+                && files.remove(&origin).is_some()
+            {
+                (self.losses, self.is_past_whole) = (self.losses + 1, false);
+            }
+        }
+        self.seen.retain(|number| Origin::Final(*number) != origin);
+    }
+
     pub(super) fn has_seen(&self, block: u64) -> bool {
         let is_filed = || self.sent.values().any(|all| all.contains_key(&Origin::Final(block)));
         block <= self.number && (self.seen.contains(&block) || is_filed())

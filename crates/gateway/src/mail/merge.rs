@@ -1,8 +1,8 @@
 //! A backup's files of letters: whose they are, and what they have beyond those of the same names.
 
-use super::store::{Sent, read};
+use super::store::{OFFERED, Sent, read};
 use crate::disk::{DiskError, write_sealed};
-use lattice_mail::Letter;
+use lattice_mail::{Letter, Mailbox};
 use lattice_protocol::{ChainName, ValidatorSet, encode};
 use std::{cmp::Reverse, path::Path, sync::Arc};
 
@@ -39,9 +39,19 @@ pub(crate) fn merge_letters(copy: &Path, own: &Path) -> Result<(), DiskError> {
         read(copy)?.map_or(Ok(()), |letter| add_received(letter, own))
     } else if folder.ends_with("mail/out") {
         read(copy)?.map_or(Ok(()), |sent| add_sent(sent, own))
+    } else if own.ends_with("mail/mailbox") {
+        add_mailbox(copy, &folder.join("mailboxes"))
+    } else if folder.ends_with(OFFERED) {
+        add_mailbox(copy, folder)
     } else {
         Ok(())
     }
+}
+
+/// Version 2 has one name for all mailboxes, and another chain's may have been offered under this number.
+fn add_mailbox(copy: &Path, folder: &Path) -> Result<(), DiskError> {
+    let Some(both) = read::<(u64, Mailbox)>(copy)? else { return Ok(()) };
+    write_sealed(&folder.join(format!("{}-{}", both.0, both.1.root())), &encode(&both))
 }
 
 /// The letter that is here may have the newer proof, so only the other's further messages are added.

@@ -104,6 +104,10 @@ struct Held {
     whole: u64,
     /// So are those before the start whose messages are untaken.
     is_past_whole: bool,
+    /// How often a kept letter was found damaged or gone.
+    losses: u64,
+    /// The import has left files out, which the next start may bring.
+    awaits_a_backup: bool,
     /// Blocks that may be final, whose envelopes wait for a proof.
     unproven: BTreeSet<(u64, BlockId)>,
     /// By their senders.
@@ -159,13 +163,18 @@ pub(super) fn routes() -> Router<Arc<Gateway>> {
 }
 
 impl Gateway {
-    pub(super) async fn open_office(&self, data: &Path, senders: Senders) -> Result<(), DiskError> {
+    pub(super) async fn open_office(
+        &self,
+        data: &Path,
+        senders: Senders,
+        awaits_a_backup: bool,
+    ) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
         let (held, tallies, store) =
             self.on_disk(move |disk| Ok((store.load(disk)?, store.tallies()?, store))).await?;
         *self.office.tallies.lock() = tallies;
         self.office.given.get_or_init(|| (store, senders));
-        self.office.held.send_replace(held);
+        self.office.held.send_replace(Held { awaits_a_backup, ..held });
         Ok(())
     }
 

@@ -69,17 +69,25 @@ impl Outbox<'_> {
         let to = self.1.clone();
         let read = self.0.in_store(move |store, _| {
             let (mut pile, most) = (Pile::default(), first + MAX_IN_A_LETTER as u64);
-            let mut next = first;
+            let (mut next, mut lost) = (first, Vec::new());
             for (origin, numbers) in files {
                 if numbers.contains(&next) && pile.bytes() < most_bytes {
-                    let part =
-                        store.sent(origin, &to)?.and_then(|it| pile.add(&it, next, most_bytes));
-                    next = part.map_or(next, |part| part.numbers().end);
+                    let Some(letter) = store.sent(origin, &to)? else {
+                        lost.push(origin);
+                        next = numbers.end;
+                        continue;
+                    };
+                    next = pile.add(&letter, next, most_bytes).map_or(next, |it| it.numbers().end);
                 }
             }
-            Ok(pile.letter(first..pile.lacks(first).min(most), &(0..=u32::MAX)))
+            Ok((pile.letter(first..pile.lacks(first).min(most), &(0..=u32::MAX)), lost))
         });
-        read.await.map_err(|_| disk_fails())
+        let (letter, lost) = read.await.map_err(|_| disk_fails())?;
+        if lost.is_empty() {
+            return Ok(letter);
+        }
+        self.0.office.change(|held| lost.into_iter().for_each(|origin| held.lose(origin, self.1)));
+        Err(still_looking())
     }
 
     /// For a tip whose mailbox has no row for the receiver. The last epoch's proof could stop counting

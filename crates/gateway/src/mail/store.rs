@@ -5,6 +5,7 @@
 //! | `mailboxes/NUMBER` | the number of the newest final block that was seen, and its mailbox |
 //! | `mailbox` | the same from version 2, until there is a newer one |
 //! | `offered/NUMBER` | the same from a backup that may be another chain's |
+//! | `mailboxes/NUMBER-ROOT`, `offered/NUMBER-ROOT` | a backup's, if its name was taken |
 //! | `in/SENDER.NUMBER` | a letter that begins with that message, until a final block has taken it |
 //! | `in/SENDER.anchor` | a later proof for that sender's letters |
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |

@@ -1,0 +1,101 @@
+"""Cases on messages and mailboxes that a damaged or restored gateway can still find. cases.py runs them."""
+
+import shutil
+from time import sleep
+
+from acts import bring_back
+from kept_mail_cases import begin, hand_over, outlast, wait_until_gone
+from letter_cases import PAYMENTS, give_archive, paying
+from net import Net
+from postman import Chain, until
+from restore_cases import bad_sector, flip
+
+
+def exported(bank: Chain) -> list[bytes]:
+    letter = bank.insist("/outbox/shop?after=0").body
+    return [it for it in PAYMENTS if it in letter]
+
+
+def one_damaged_letter(net: Net) -> bool:
+    """A damaged file loses only its own messages, and none if the archive has them (P113; bug 2040)."""
+    begin(net)
+    bank, keeper, _ = (Chain(net, name, "") for name in ("bank", "keeper", "shop"))
+    give_archive(keeper.gateway)
+    *_, last = [chain.make(paying(number)) for number in range(3) for chain in (bank, keeper)]
+    outlast(net, last)
+    letters = []
+    for chain in (bank, keeper):
+        flip(0)(chain.gateway.data / "mail/out/1")
+        letters.append(exported(chain))
+    return letters == [PAYMENTS[1:3], PAYMENTS[:3]]
+
+
+def implied_mail_of_a_late_disk(net: Net) -> bool:
+    """An import brings the messages of blocks without proofs, also at a later try (P113; bug 2041)."""
+    begin(net, 10)
+    bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "")
+    give_archive(gateway := bank.gateway)
+    for body in (paying(0), paying(1), paying(2), b"nothing"):
+        bank.make(body)
+    wait_until_gone(net, "/v1/chains/bank/final/3")
+    gateway.wipe()
+    archive, away, disk = (gateway.home / name for name in ("archive", "away", "disk"))
+    for number in (1, 2, 3):
+        (proof := archive / f"final/0/{number}.json").write_bytes(b"")
+        proof.rename(proof.with_suffix(".implied"))
+    archive.rename(away)
+    archive.mkdir()
+    (archive / "import").symlink_to(disk)
+    bring_back([gateway])
+    sleep(2)
+    away.rename(disk)
+    return hand_over(bank, shop, 0) == PAYMENTS[:3]
+
+
+def mail_of_an_unfinished_restore(net: Net) -> bool:
+    """No message is called lost while the backup that may have it is still to be read (P113; bug 2042)."""
+    begin(net)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(paying(0))
+    outlast(net, bank.make(paying(1)))
+    (gateway := bank.gateway).copy_disk()
+    gateway.wipe()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    bad_sector(gateway.data / "import/mail/out/1")
+    bring_back([gateway])
+    assert PAYMENTS[1] in bank.insist("/outbox/shop?after=1").body
+    early = bank.call("/outbox/shop?after=0")
+    gateway.kill()
+    shutil.rmtree(gateway.data / "import")
+    bring_back([gateway])
+    return early.status == 503 and b"`import`" in early.body and exported(bank) == PAYMENTS[1:2]
+
+
+def mailboxes_of_one_name(net: Net) -> bool:
+    """A backup's mailbox is taken although an older one has its name, as all have in version 2 (P301; bug 2044)."""
+    begin(net, 86400)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    gateway, mailboxes = bank.gateway, []
+    for number in (1, 2):
+        bank.make(paying(number))
+        until("it is filed", (path := gateway.data / f"mail/mailboxes/{number}").exists)
+        mailboxes.append(path.read_bytes())
+    gateway.copy_disk()
+    (gateway.home / "copy/mail/mailboxes/2").rename(gateway.home / "copy/mail/mailbox")
+    for validator in net.v:
+        validator.kill()  # They would have it too.
+    for part in ("", "mail"):
+        gateway.wipe()
+        for number, mailbox in enumerate(mailboxes, 1):
+            shutil.copytree(gateway.home / "copy" / part, gateway.data / "import" / part)
+            (gateway.data / "import/mail/mailbox").write_bytes(mailbox)
+            gateway.start()
+            until("it is imported", (gateway.data / f"imported-{number}").exists)
+            gateway.kill()
+        folder = gateway.data / "mail" / ("offered" if part else "mailboxes")
+        if mailboxes[1] not in [it.read_bytes() for it in folder.iterdir()]:
+            return False
+    return True
+
+
+CASES = (one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name)
