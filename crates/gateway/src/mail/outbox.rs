@@ -140,12 +140,20 @@ impl Outbox<'_> {
         }
         if timeout(5 * PAUSE, held.wait_for(|it| it.has_looked(tip))).await.is_ok() {
             gateway.prove_all().await?;
-            return self.at_hand(tip, after, sent).await;
+            let letter = self.at_hand(tip, after, sent).await?;
+            // Another reader may have found damage meanwhile.
+            return held.borrow().has_looked(tip).then_some(letter).ok_or_else(still_looking);
         }
         if start <= first || after.is_none() && gateway.received_by(to).await >= Some(start) {
             return Ok(letter);
         }
-        Err(still_looking())
+        let why = "those messages may be in the backup's unread files; restart the gateway to try \
+                   them again, or remove `import` first to give them up";
+        Err(if held.borrow().awaits_a_backup {
+            Code::Unavailable.because(why)
+        } else {
+            still_looking()
+        })
     }
 
     async fn export(&self, mut after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
@@ -183,10 +191,10 @@ impl Outbox<'_> {
                 letter => return Ok(Some(encode(&letter?))),
             }
             // They have no proof without a later message, so they are lost once that is.
-            if has_looked {
-                after = Some(old.numbers().end);
-            } else if !gateway.office.held.borrow().has_looked(&tip) {
+            if !gateway.office.held.borrow().has_looked(&tip) {
                 return Err(still_looking());
+            } else if has_looked {
+                after = Some(old.numbers().end);
             }
         }
     }
