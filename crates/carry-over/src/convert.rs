@@ -27,7 +27,14 @@ pub fn chain(
     former: &Terms,
     proof: Option<Proof>,
 ) -> anyhow::Result<InheritedChain> {
-    let refuelled = |sealed| old::Limits { fuel: former.allowance.limits.fuel, ..sealed };
+    let allowed = former.allowance.limits;
+    // A seal may have raised the memory for a moment, unless its release founds version 2.
+    let most_memory = if version > 2 { allowed.memory_bytes } else { u64::MAX };
+    let refuelled = |sealed: old::Limits| old::Limits {
+        fuel: allowed.fuel,
+        memory_bytes: sealed.memory_bytes.min(most_memory),
+        ..sealed
+    };
     let reachable = sealed.schedule().filter(|(from, _)| *from < old::NEVER);
     let rules = reachable.map(|(from, (hash, sealed))| {
         let module = snapshot.modules.get(&hash).context("the snapshot lacks a module")?.clone();
@@ -40,9 +47,7 @@ pub fn chain(
     });
     let old::Chain { interval_ms, burst, module_quota, .. } = *sealed;
     let old::Tip { number, id, head } = sealed.finalized;
-    // A seal may have raised the memory, unless its release founds version 2.
-    let limits =
-        limits(if version > 2 { former.allowance.limits } else { refuelled(sealed.limits) });
+    let limits = limits(if version > 2 { allowed } else { refuelled(sealed.limits) });
     let usual = Allowance {
         limits,
         reservation: Reservation::usual(limits),

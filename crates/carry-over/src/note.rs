@@ -15,6 +15,8 @@ pub(crate) struct Note {
     seen: Option<Mark>,
     /// What the order that may be under way makes of `seen`.
     sent: Option<Mark>,
+    /// The owner's sequence at the last look.
+    owners_sequence: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -35,7 +37,12 @@ impl Mark {
 
 impl Note {
     pub fn new(now: &Standing) -> Self {
-        Self { former: now.terms.clone().without_tip(), seen: None, sent: None }
+        Self {
+            former: now.terms.clone().without_tip(),
+            seen: None,
+            sent: None,
+            owners_sequence: None,
+        }
     }
 
     /// Takes over what others have ordered since the last look.
@@ -52,14 +59,17 @@ impl Note {
         let has_new_allowance = now.terms.allowance != seen.allowance;
         if has_new_allowance || !seen.is_drained {
             let memory_bytes = self.former.allowance.limits.memory_bytes;
-            self.former.take_limits(&now.terms);
+            self.former.take_limits(&now.terms, seen.allowance.limits);
             let allowed = &mut self.former.allowance.limits.memory_bytes;
             if seen.is_drained && *allowed == seen.allowance.limits.memory_bytes {
                 *allowed = memory_bytes;
             }
         }
-        // To suspend a suspended chain shows only in the sequence.
-        let is_unexplained = now.registrar_sequence - seen.sequence > u64::from(has_new_allowance);
+        // To suspend a suspended chain shows only in the sequence, and a new allowance may be the owner's.
+        let has_owner_ordered =
+            self.owners_sequence.replace(now.sequence).is_some_and(|it| it != now.sequence);
+        let is_unexplained = now.registrar_sequence - seen.sequence
+            > u64::from(has_new_allowance && !has_owner_ordered);
         self.former.suspended =
             now.terms.suspended && (self.former.suspended || !seen.suspended || is_unexplained);
         self.seen = Some(Mark::of(now, seen.is_drained || !has_fuel));
@@ -79,7 +89,13 @@ impl Note {
             // A busy chain's tip would outrun the order that names it, so the suspension comes first.
             terms if !terms.suspended => Some(self.suspend(now, true)),
             _ if now.included != now.finalized => bail!("it has blocks pending"),
-            terms => terms.has_fuel().then(|| self.drain(now)),
+            terms if terms.has_fuel() => Some(self.drain(now)),
+            // The owner could upgrade to any memory that the seal leaves in the allowance.
+            terms => {
+                let limits = Limits { fuel: 0, ..self.former.allowance.limits };
+                (terms.allowance.limits.memory_bytes > limits.memory_bytes)
+                    .then(|| self.limit(now, NEVER, limits))
+            }
         })
     }
 
@@ -89,7 +105,9 @@ impl Note {
         self.update(now)?;
         let allowed = self.former.allowance.limits;
         if self.is_drained() {
-            if now.terms.is_stuck_below(&self.former) {
+            let lacks_memory = !now.terms.has_fuel()
+                && now.terms.allowance.limits.memory_bytes < self.former.most_memory_bytes();
+            if lacks_memory || now.terms.is_stuck_below(&self.former) {
                 return Ok(Some(self.drain(now)));
             } else if let Some((from, limits)) = now.terms.step_towards(&self.former) {
                 return Ok(Some(self.limit(now, from, limits)));

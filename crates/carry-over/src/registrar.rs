@@ -192,6 +192,10 @@ impl Registrar {
 
     /// The chains whose suspension is not the seal's, and outlasts it.
     pub fn suspended(&self) -> Result<Vec<ChainName>> {
+        if self.folder.join(PACKAGE).exists() {
+            let terms = read_json::<Package>(&self.folder.join(PACKAGE))?.contents.terms;
+            return Ok(terms.into_iter().filter(|(_, it)| it.suspended).map(|it| it.0).collect());
+        }
         let notes = self.noted().or_else(|_| read_json(&self.folder.join(UNSEALED)))?;
         Ok(notes.into_iter().filter(|(_, it)| it.former.suspended).map(|it| it.0).collect())
     }

@@ -34,6 +34,9 @@ struct Scheduled {
     from_number: u64,
     hash: Digest,
     limits: Limits,
+    /// The limits that `hash` is of, if an order has changed them during the seal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    hashed: Option<Limits>,
 }
 
 /// All of a chain's terms that sealing changes.
@@ -70,12 +73,37 @@ impl Terms {
         })
     }
 
-    /// Takes the allowance and the rules of `now`, but for what has no fuel there.
-    pub(crate) fn take_limits(&mut self, now: &Self) {
+    /// Takes the allowance and the rules of `now`, but for what the seal has made of them with the
+    /// allowance `sealed`.
+    pub(crate) fn take_limits(&mut self, now: &Self, sealed: Limits) {
+        fn pick<T: Ord + Copy>(now: T, then: T, allowed: T, ordered: T) -> T {
+            let by_the_seal = if then == allowed { ordered } else { then.min(ordered) };
+            if now == by_the_seal { then } else { now }
+        }
+        let (allowed, memory) =
+            (self.allowance.limits, sealed.memory_bytes.max(self.most_memory_bytes()));
         let mut taken = Self { suspended: self.suspended, ..now.clone() };
         for rules in taken.schedule.iter_mut().filter(|rules| rules.limits.fuel == 0) {
-            let from_number = rules.from_number;
-            *rules = Scheduled { from_number, ..*self.rules_at(from_number).unwrap_or(rules) };
+            let Scheduled { from_number, limits: now, .. } = *rules;
+            let former = *self.rules_at(from_number).unwrap_or(rules);
+            let then = former.limits;
+            let limits = Limits {
+                fuel: then.fuel,
+                memory_bytes: pick(
+                    now.memory_bytes,
+                    then.memory_bytes,
+                    allowed.memory_bytes,
+                    memory,
+                ),
+                bundle_bytes: pick(
+                    now.bundle_bytes,
+                    then.bundle_bytes,
+                    allowed.bundle_bytes,
+                    sealed.bundle_bytes,
+                ),
+            };
+            let hashed = Some(former.hashed.unwrap_or(then)).filter(|it| *it != limits);
+            *rules = Scheduled { from_number, limits, hashed, ..former };
         }
         if now.allowance.limits.fuel == 0 {
             taken.allowance.limits.fuel = self.allowance.limits.fuel;
@@ -125,7 +153,8 @@ impl Terms {
     /// The limits that these terms gave block `number`, if they gave it this module.
     pub(crate) fn limits_of(&self, number: u64, module: Digest) -> Option<Limits> {
         let rules = self.rules_at(number)?;
-        (rules.hash == rules_hash(module, rules.limits)).then_some(rules.limits)
+        (rules.hash == rules_hash(module, rules.hashed.unwrap_or(rules.limits)))
+            .then_some(rules.limits)
     }
 }
 

@@ -124,19 +124,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             args.network.output().print(&json!({"changed": changed, "suspended": suspended}), text)
         }
         Step::Sign { registrar: args, data } => {
-            let (hash, overtaken) =
-                args.run(async |it| Ok((it.sign(&data).await?.hash(), it.overtaken().await)))?;
+            let (hash, suspended, overtaken) = args.run(async |it| {
+                Ok((it.sign(&data).await?.hash(), it.suspended()?, it.overtaken().await))
+            })?;
             // It is signed whether or not the old network still answers, and `accept` asks again.
             let note = overtaken
                 .ok()
                 .flatten()
-                .map_or(String::new(), |names| format!("\n{}", give_again(&names)));
+                .map_or(String::new(), |names| format!("\n{}", give_again(&names)))
+                + &each(&suspended, STAYS_SUSPENDED);
             let folder = args.folder.display();
             let text = format!(
                 "the new genesis is {hash}; give {folder}/carry-over.json to the operators, and \
                  {folder}/genesis.json to the teams{note}"
             );
-            args.network.output().print(&json!({"genesis": hash}), text)
+            args.network.output().print(&json!({"genesis": hash, "suspended": suspended}), text)
         }
         Step::Accept(args) => args.run(),
         Step::Gateway(args) => args.run(),

@@ -84,6 +84,66 @@ fn a_cut_of_memory_that_only_a_later_module_fits_outlasts_a_seal() {
     assert_eq!(carried.allowance.limits.memory_bytes, 1 << 20);
 }
 
+/// Bugs 2045 to 2047.
+#[test]
+#[ignore = "long"]
+fn limits_and_suspensions_that_are_ordered_during_a_seal_stand() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let rules = std::fs::read_to_string(site.path("rules.wat")).unwrap();
+    site.write("heavy.wat", rules.replace(r#""memory") 96"#, r#""memory") 900"#));
+    let by_owner = |words: &str| site.attempt(&format!("old chain {words} {OLD} --key team.key"));
+    by_owner("upgrade busy rules.wat --from 3 --fuel 5000000").unwrap();
+    order(site, "limits idle --memory 8388608");
+    let (idle, fuel) = (terms(site, "idle"), 1_000_000_000);
+
+    site.run(&format!("new change seal {REGISTRAR} undone"));
+    order(site, "limits busy --bundle-bytes 1000 --from 1");
+    order(site, "limits busy --memory 16777216");
+    site.run(&format!("new change unseal {REGISTRAR} undone"));
+    let row = |it: &Value| {
+        let [fuel, memory, bundle] = ["fuel", "memory_bytes", "bundle_bytes"]
+            .map(|name| it["limits"][name].as_u64().unwrap());
+        (it["from_number"].as_u64().unwrap(), fuel, memory >> 20, bundle)
+    };
+    let rows = Vec::from_iter(chain(site, "busy")["schedule"].as_array().unwrap().iter().map(row));
+    assert_eq!(
+        rows,
+        [
+            (1, fuel, 64, 1000),
+            (3, 5_000_000, 64, 1000),
+            (17, 5_000_000, 16, 1000),
+            (u64::MAX, fuel, 16, 1000)
+        ]
+    );
+    assert!(terms(site, "idle") == idle, "the terms have changed");
+
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    // As without a seal, that also brings the cut of memory forward.
+    order(site, "limits busy --bundle-bytes 9000 --from 1");
+    assert!(by_owner("upgrade idle heavy.wat").is_err());
+    order(site, "suspend barred");
+    by_owner("limits barred --burst 3").unwrap();
+    use_free_ports(site);
+    assert!(
+        site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}")).contains("\nbarred ")
+    );
+    let genesis = std::fs::read(site.path("change/genesis.json")).unwrap();
+    let new = lattice_protocol::ValidatorSet::from_json(&genesis).unwrap();
+    let [barred, busy, idle] = &new.opening().unwrap().chains[..] else { panic!() };
+    let rows = busy.rules.iter().map(|(from, it)| {
+        (*from, it.limits.fuel, it.limits.memory_bytes >> 20, it.limits.bundle_bytes)
+    });
+    assert_eq!(
+        Vec::from_iter(rows),
+        [(1, fuel, 16, 9000), (3, 5_000_000, 16, 9000), (17, 5_000_000, 16, 9000)]
+    );
+    let memory = idle.rules.iter().map(|(from, it)| (*from, it.limits.memory_bytes >> 20));
+    assert_eq!(Vec::from_iter(memory), [(1, 64), (17, 8)]);
+    assert_eq!([barred.suspended, idle.suspended], [true, false]);
+}
+
 fn expect_final(site: &Site, gateway: &str, blocks: &[String]) {
     for id in blocks {
         let status = site.json(&format!("{gateway}/v1/blocks/{id}?wait_ms=25000"));
