@@ -672,7 +672,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1829](bug-1829-a-lapsed-block-was-rebuilt.md) | A restarted gateway took up a lapsed block, and refused its replacement. | fixed |
 | [1840](bug-1840-an-alerts-advice.md) | An alert advised the copy that destroys an archive's blocks. | fixed |
 | [1841](bug-1841-a-late-archive-disk.md) | A gateway whose archive's disk was mounted late archived nothing. | fixed |
-| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | **open** |
+| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | fixed |
 | [1844](bug-1844-a-cut-of-memory-stopped-the-seal.md) | One owner's scheduled cut of memory kept `change seal` from ending. | fixed |
 | [1845](bug-1845-a-repeated-accept.md) | A repeated `change accept` ignored other options. | fixed |
 | [1846](bug-1846-an-inner-archive.md) | A backup did not mend an archive inside the data directory. | fixed |
@@ -684,7 +684,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1854](bug-1854-two-takes-at-once.md) | A waiting post got 200 for a twin that took other messages. | fixed |
 | [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
 | [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **fixed in part** |
-| [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | **open** |
+| [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | fixed |
 | [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | fixed |
 | [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
 | [1860](bug-1860-an-archive-in-a-mount-point.md) | A gateway began a new archive in the mount point of an absent disk. | fixed |
@@ -702,14 +702,14 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1880](bug-1880-a-rebuild-asked-old-validators.md) | A starting gateway asked the old validators about its present blocks. | fixed |
 | [1881](bug-1881-an-ended-twin-ignored-wishes.md) | A repeat got 200 for a twin with another `take`. | fixed |
 | [1882](bug-1882-a-rival-like-an-envelope.md) | On a chain without mail, a rival that looks like an envelope gets `wrong-mail`. | fixed |
-| [1883](bug-1883-an-emptied-inner-archive.md) | A backup without its inner archive's files is never done. | **open** |
-| [1884](bug-1884-an-inner-archives-owner.md) | A backup does not mend an inner archive's owner. | **open** |
+| [1883](bug-1883-an-emptied-inner-archive.md) | A backup without its inner archive's files is never done. | fixed |
+| [1884](bug-1884-an-inner-archives-owner.md) | A backup does not mend an inner archive's owner. | fixed |
 | [1885](bug-1885-an-orphan-with-the-winners-body.md) | An orphan was called expired if the winning line had its body. | fixed |
 | [1886](bug-1886-an-archive-and-a-first-id.md) | An archive calls a final id dropped. | fixed |
 | [1890](bug-1890-a-kept-mean.md) | A mean bundle that was kept for a cut held back a later raise. | fixed |
 | [1891](bug-1891-a-failed-import-counted.md) | A message was called lost after an archive's import had failed. | fixed |
-| [1892](bug-1892-other-mount-points.md) | A gateway still began an archive in a mount point. | **fixed in part** |
-| [1893](bug-1893-a-genesis-only-in-memory.md) | A restored gateway forgets the later epoch. | **open** |
+| [1892](bug-1892-other-mount-points.md) | A gateway still began an archive in a mount point. | fixed |
+| [1893](bug-1893-a-genesis-only-in-memory.md) | A restored gateway forgets the later epoch. | fixed |
 | [1900](bug-1900-a-registration-in-force-called-rejected.md) | A registration that had taken effect was called rejected. | fixed |
 | [1901](bug-1901-modules-above-a-cut-quota.md) | `join` endorsed a plan whose room for modules was too small. | fixed |
 | [1920](bug-1920-each-post-waited.md) | In a long outage, each post in doubt waited 20 s. | fixed |
@@ -735,5 +735,15 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
 | [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
 | [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
+| [2040](bug-2040-one-damaged-letter.md) | One damaged file made the outbox call all later messages lost. | fixed |
+| [2041](bug-2041-implied-mail-after-an-import.md) | After an import, messages in proofless blocks were called lost. | fixed |
+| [2042](bug-2042-mail-of-an-unfinished-restore.md) | A message was called lost while its backup was still to be read. | fixed |
+| [2044](bug-2044-mailboxes-of-one-name.md) | A restore left out the newer mailbox of version 2. | fixed |
+| [2045](bug-2045-a-limit-during-a-seal.md) | A limit that was ordered during a seal was undone. | fixed |
+| [2046](bug-2046-an-upgrade-during-a-seal.md) | An owner could undo a cut of memory during a seal. | fixed |
+| [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
+| [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
+| [2121](bug-2121-line-rewritten-in-place.md) | A start could destroy the ids of a queue's lost blocks. | fixed |
+| [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
