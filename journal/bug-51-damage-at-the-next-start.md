@@ -36,5 +36,14 @@ The tester's script now loses nothing. It had to learn that the damaged file may
 
 **The cost.** After a failed read the whole segment is read once, even if it has an index file. Without damage nothing changes.
 
-**What is left.** While the index file is sound, nothing reads the header of a dead record. If that header is bad, and the index file is then lost or unused (the newest segment is opened without it) before
-the next pass, it is damage that nothing found before the restart.
+## Headers that nobody reads
+
+While the index file was sound, nothing examined the header of a dead record, or of one without a value. If that header was bad and the index file was lost, however much later, the rest of the segment went too.
+
+**The fix.** An examination now reads the headers that the scrub does not, those in 64 KiB together, and what follows a bad one is copied forward. Examining every segment without its index file would be simpler, but doubles what a pass reads.
+
+**The test** is `a_bad_header_that_nobody_reads_is_not_left_to_the_index_file`, which failed before.
+
+**The cost.** A pass reads the stretches with such headers once more, which in a store without values is all of it.
+
+**What is left** is only damage that no pass has reached before a restart.

@@ -16,6 +16,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// How much of a segment is read at once.
 const WINDOW_BYTES: u32 = 1 << 20;
+/// The headers that begin in so many bytes are examined with one read.
+const HEADERS_BYTES: u32 = 64 << 10;
 /// Records that the index is told of before they are applied.
 const AHEAD: usize = 128;
 /// A longer index file is read only this far, in case damage made it so long.
@@ -327,15 +329,33 @@ pub struct SegmentFiles {
 }
 
 impl SegmentFiles {
-    /// Where the records end that an opening would find after a reboot.
-    pub async fn legible_end(self) -> Result<u32, Error> {
+    /// Where the records end that an opening would find after a reboot, also without the index file.
+    /// The scrub itself reads those at the `scrubbed` offsets.
+    pub async fn legible_end(self, scrubbed: &BTreeSet<u32>) -> Result<u32, Error> {
         let Some(source) = self.source.map(Uncached) else { return Ok(0) };
         // This read also checks the file's own header.
         if self.len > FIRST_OFFSET && source.read_if_sound(0, 1).await?.is_none() {
             return Ok(0);
         }
         let index = self.index.map(|(file, len)| (Arc::new(Uncached(file)) as _, len));
-        Ok(read_sealed(&source, index, self.number, self.len).await?.end)
+        let has_index = index.is_some();
+        let Contents { mut records, end, .. } =
+            read_sealed(&source, index, self.number, self.len).await?;
+        records.retain(|it| has_index && it.offset < end && !scrubbed.contains(&it.offset));
+        let place = |record: &RecoveredRecord| record.offset / HEADERS_BYTES;
+        for near in records.chunk_by(|one, next| place(one) == place(next)) {
+            let (first, last) = (near[0].offset, near[near.len() - 1].offset);
+            let bytes = source.read_if_sound(first, last - first + HEADER_BYTES as u32).await?;
+            let is_legible = |&RecoveredRecord { offset, header, .. }| {
+                let (at, from) = (Position { segment: self.number, offset }, offset - first);
+                let bytes = bytes.as_ref().map(|it| &it[from as usize..][..HEADER_BYTES]);
+                bytes.and_then(|it| Header::decode(it, at)) == Some(header)
+            };
+            if !near.iter().all(is_legible) {
+                return Ok(first);
+            }
+        }
+        Ok(end)
     }
 
     pub async fn read(self) -> Result<Option<Contents>, Error> {

@@ -181,7 +181,9 @@ async fn make_safe(store: &SegmentStore, segment: u32) -> Result<bool, Error> {
     // Damage that is known must not be left for the index file to cover, since that may go next.
     files.index.take_if(|_| store.shared.index.lock().suspects.contains_key(&segment));
     let len = files.len;
-    let end = files.legible_end().await.map_err(|_| Error::Closed)?;
+    let live = store.shared.index.lock().live_in(segment).into_iter();
+    let scrubbed = live.filter(|it| it.bytes as usize > HEADER_BYTES).map(|it| it.at.offset);
+    let end = files.legible_end(&scrubbed.collect()).await.map_err(|_| Error::Closed)?;
     let offsets = end..u32::MAX;
     Ok(end >= len || store.ask(|reply| Request::Rescue { segment, offsets, reply }).await?)
 }

@@ -194,6 +194,31 @@ fn a_bad_header_that_was_made_good_does_not_leave_its_segment_to_the_index_file(
     });
 }
 
+/// Bug 51. No read fails, since the record is dead or has no value.
+#[test]
+fn a_bad_header_that_nobody_reads_is_not_left_to_the_index_file() {
+    for first in [value(0, VALUE_BYTES), Vec::new().into()] {
+        simulate(async |context| {
+            let disk = SimDisk::new(0);
+            let store = open(&context, &disk, 1 << 20).await.unwrap();
+            // So many that the spoilt sector holds nothing else.
+            for n in 0..20 {
+                let name = if first.is_empty() { 1000 + n } else { n };
+                store.put(key(name), first.clone(), 10).await.unwrap();
+            }
+            fill(&store, 0..360).await;
+            assert!(disk.spoil_sector_at("test", 16 + 10 * (57 + first.len() as u64)));
+            for _ in 0..48 {
+                scrub(&context, &store).await;
+            }
+            // The emptied segment may be gone already.
+            _ = disk.remove("test", Some(&[0, 0, 0, 0, 1])).await;
+            disk.crash();
+            expect_all(&open(&context, &disk, 1 << 20).await.unwrap(), 0..360).await;
+        });
+    }
+}
+
 /// Nothing is pruned, and no read fails.
 #[test]
 fn files_that_are_removed_under_an_open_store_cost_nothing_after_a_few_seconds() {
