@@ -22,6 +22,8 @@ const BENCHMARK_ROUNDS: u32 = 72_000;
 const REFERENCE_TIME: Duration = Duration::from_millis(1);
 /// A machine's speed changes with its neighbours and its heat.
 const BENCHMARK_LIFE: Duration = Duration::from_secs(1);
+/// Samples differ by this much although nothing has changed.
+const USUAL_SPREAD: f64 = 1.25;
 
 /// A run's CPU time, as the reference core would have taken it. Waiting and compiling are no part of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,15 +74,26 @@ pub fn slowness() -> f64 {
     (toy::thread_cpu_time() - began).div_duration_f64(REFERENCE_TIME)
 }
 
-/// This machine's CPU time as the reference core's. A slowness counts at once, and fades slowly.
+/// The factor that follows the one `before`. A slowness counts at once, and fades slowly. One `sample`
+/// may be cold or interrupted, so a leap takes the median of three.
+fn next_factor(before: Option<f64>, mut sample: impl FnMut() -> f64) -> f64 {
+    let mut now = sample();
+    if now > before.unwrap_or(1.0) * USUAL_SPREAD {
+        let (second, third) = (sample(), sample());
+        now = now.clamp(second.min(third), second.max(third));
+    }
+    let now = now.max(1.0);
+    before.map_or(now, |before| now.max((before + now) / 2.0))
+}
+
+/// This machine's CPU time as the reference core's.
 pub(crate) fn scaled(time: Duration) -> Duration {
     static LATELY: Mutex<Option<(Instant, f64)>> = Mutex::new(None);
     let lately = *LATELY.lock();
     let factor = match lately {
         Some((measured_at, factor)) if measured_at.elapsed() < BENCHMARK_LIFE => factor,
         _ => {
-            let now = slowness().max(1.0);
-            let factor = lately.map_or(now, |(_, before)| now.max((before + now) / 2.0));
+            let factor = next_factor(lately.map(|(_, before)| before), slowness);
             LATELY.lock().insert((Instant::now(), factor)).1
         }
     };
@@ -95,4 +108,19 @@ fn neither_the_interpreter_nor_an_attempt_that_was_given_up_makes_a_block_late()
     assert_eq!(crashed_and_interpreted, Spent { all: ms(1290), counted: ms(90) });
     assert_eq!(Spent::interpreted(ms(16_000)).counted, ms(1000));
     assert!(scaled(ms(100)) <= ms(100), "a fast machine is no stricter");
+}
+
+/// Bug 2141.
+#[cfg(test)]
+#[test]
+fn one_disturbed_sample_does_not_make_the_machine_slow() {
+    let after = |before, samples: &[f64]| {
+        let mut samples = samples.iter();
+        next_factor(before, || *samples.next().expect("it takes no more"))
+    };
+    assert_eq!(after(None, &[5.0, 2.0, 1.9]), 2.0);
+    assert_eq!(after(Some(2.0), &[9.0, 1.9, 2.0]), 2.0);
+    assert_eq!(after(Some(2.0), &[4.0, 9.0, 3.9]), 4.0, "a true slowing counts at once");
+    assert_eq!(after(Some(4.0), &[2.0]), 3.0);
+    assert_eq!(after(None, &[0.5]), 1.0);
 }

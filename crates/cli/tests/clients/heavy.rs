@@ -52,12 +52,11 @@ pub fn the_largest_block_in_parts_becomes_final_and_comes_back(net: &Devnet, cha
 pub fn a_block_that_overruns_its_time_is_turned_away(net: &Devnet, chain: &str) {
     let (gateway, key) = (net.gateway(chain), net.key(chain));
     let rules = net.file("slow.wasm", &toy::module(6));
-    // Time is scaled by a benchmark of 1 ms, which a neighbour can slow severalfold. The block must
-    // still count for more than the 39 ms that any may take.
-    let (registrar, fuel) = (text(&net.notice["registrar"]), "--fuel=6000000000");
-    net.prints(&["chain", "limits", chain, "--key", registrar, fuel, "--cpu-ms=1600", "--from=1"]);
+    // A fast core burns the usual fuel within the 39 ms that any block may take.
+    let (registrar, fuel) = (text(&net.notice["registrar"]), "--fuel=2000000000");
+    net.prints(&["chain", "limits", chain, "--key", registrar, fuel, "--from=1"]);
     net.prints(&["chain", "upgrade", chain, &rules, "--key", key, "--from=1"]);
-    let bundle = 144_000_000_u32.to_le_bytes();
+    let bundle = 48_000_000_u32.to_le_bytes();
     let file = net.file("slow.bundle", &bundle);
     let cpu_ms = net.json(&["chain", "check", &rules, &file, fuel])["cpu_ms"].as_u64().unwrap();
     assert!((40..800).contains(&cpu_ms), "{cpu_ms} ms");
