@@ -94,6 +94,37 @@ def no_threads_after_a_pause(net: Net) -> bool:
     return bool(finalize(net, 2))
 
 
+def no_threads_at_a_gateway(net: Net) -> bool:
+    """A gateway whose host can start no thread takes blocks through a change of validators (bug 1872)."""
+    begin(net)
+    finalize(net, 0)
+    gateway = net.gateways[0]
+    gateway.disk("no_threads")
+    finalize(net, 1)
+    kept_mail_cases.change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    until("it has crossed", lambda: not gateway.process or (gateway.data / "epoch-2").exists())
+    assert gateway.process, gateway.last_words()
+    wait_until_ready(gateway)
+    return bool(finalize(net, 2))
+
+
+def no_threads_at_a_paused_gateway(net: Net) -> bool:
+    """A gateway wakes from pauses on a host that can start no thread. It goes on once there are some (bug 2142)."""
+    begin(net)
+    finalize(net, 0)
+    gateway = net.gateways[0]
+    gateway.disk("no_threads")
+    for _ in range(3):
+        gateway.pause()
+        sleep(11)  # Idle threads end when it wakes, unless work reaches them first.
+        gateway.resume()
+        sleep(1)
+        net.ask(gateway, "/v1/chains/a/final/1", timeout=1)
+    gateway.disk("sound")
+    assert gateway.process and "panicked" not in gateway.last_words(), gateway.last_words()
+    return bool(finalize(net, 1))
+
+
 def no_threads_at_a_start(net: Net) -> bool:
     """A validator that starts on a host without threads says why it ends, and loses nothing (bug 1664)."""
     begin(net)
@@ -163,5 +194,6 @@ def has_retired(validator: Server) -> bool:
 
 CASES = (
     *(replaced_by_readyz, mailboxes_by_readyz, no_threads, no_threads_after_a_pause, no_threads_at_a_start),
+    *(no_threads_at_a_gateway, no_threads_at_a_paused_gateway),
     *(down_at_retirement, down_since_before_the_closing, down_for_two_epochs, walled_in),
 )

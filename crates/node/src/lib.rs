@@ -23,6 +23,6 @@ pub mod words;
 
 pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis};
-pub use process::{found, run, run_as, stop_signal};
+pub use process::{found, keep_disk_threads, run, run_as, stop_signal};
 pub use seams::{Parts, Seams};
 pub use successor::found_successor;

@@ -122,10 +122,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
         })?;
         let stop = lattice_node::stop_signal()?;
+        let runtimes = [tokio::runtime::Handle::current()];
         // All that it has accepted is on disk, so it may stop at any moment.
         tokio::select! {
             ended = lattice_gateway::serve(config, Door { tls, ..listener.into() }) => Ok(ended?),
             () = stop => Ok(()),
+            never = lattice_node::keep_disk_threads(&runtimes) => match never {},
         }
     })
 }
