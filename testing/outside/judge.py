@@ -14,7 +14,7 @@ from record import SAVED, is_stored
 LAG_S = 60
 HEALTHY_WAIT_S = 6
 WHOLE_AGAIN_S = 90
-WINDOW, BURST = 16, 16
+BURST = 16
 # A server owes answers once it and a quorum have been left alone this long.
 SETTLED_S = 10
 # "11 s at the default pace", and 2 s for what was under way.
@@ -22,6 +22,11 @@ STALE_S = 13
 # A cut is recorded just before it is made, and bytes may be under way.
 CUTTING_S = 2
 CHECKS = {}
+
+
+def window(load, chain):
+    """The blocks of 30 s, from 16 to 256, by the interval with which the check registered the chain."""
+    return min(max(math.ceil(30_000 / load["intervals"][chain]), 16), 256)
 
 
 def promise(number):
@@ -358,7 +363,7 @@ def bad_blocks_are_refused(h, verify):
 def floods_are_held_to_their_rate(h, verify):
     for e in h.answers(r"/v1/chains/\w+"):
         included, final = e["got"]["included"]["number"], e["got"]["final"]["number"]
-        if e["at"] in h.honest and included - final > WINDOW:
+        if e["at"] in h.honest and included - final > window(h.of["load"][0], e["got"]["name"]):
             yield f"more than the window: {brief(e)}"
     times = collections.defaultdict(dict)
     for _, status in h.statuses:
