@@ -1,11 +1,11 @@
 //! A gateway's queue through changes of the validators that its folder has not seen.
 
-use super::{change, network, newcomer, team::post, wait_for};
+use super::{change, network, newcomer, status_of, team::post};
 use crate::{
     common::{Running, eventually, free_address},
     site::Site,
 };
-use std::{fs, net::SocketAddr, process::Command};
+use std::{fs, net::SocketAddr, path::PathBuf, process::Command};
 
 struct Shop<'a> {
     site: &'a Site,
@@ -104,6 +104,20 @@ fn no_backup_that_is_copied_over_a_gateways_folder_hides_a_queued_block() {
     }
 }
 
+/// A minute after they may, they retire by themselves, and nobody is left to ask (bug 2140).
+fn switch_off_when_allowed(site: &Site, home: &str, mut validators: Vec<Running>) {
+    let is_mark = |path: &PathBuf| path.to_string_lossy().contains("/retired.");
+    let has_retired = |(name, validator): (usize, &mut Running)| {
+        validator.0.try_wait().unwrap().is_some_and(|end| end.success())
+            && site.tree(&format!("{name}/{}", home.replace('.', "data"))).keys().any(is_mark)
+    };
+    eventually("the old epoch may switch off", || {
+        (validators.iter_mut().enumerate().all(has_retired)
+            || status_of(site, home)?["may_switch_off"] == true)
+            .then_some(())
+    });
+}
+
 /// Bug 1006.
 #[test]
 #[ignore = "slow"]
@@ -114,8 +128,8 @@ fn a_gateway_that_slept_through_four_changes_finishes_its_queue() {
     let mut epochs = std::collections::VecDeque::from([(".".to_owned(), first)]);
     for epoch in 2..=5 {
         if epochs.len() == 3 {
-            wait_for(site, &epochs[0].0, |status| status["may_switch_off"] == true);
-            epochs.pop_front();
+            let (home, validators) = epochs.pop_front().unwrap();
+            switch_off_when_allowed(site, &home, validators);
         }
         epochs.push_back((epoch.to_string(), change_to(site, epoch)));
     }

@@ -133,12 +133,13 @@ fn change(site: &Site, epoch: usize, names: &[&str]) -> Vec<Running> {
     running
 }
 
+fn status_of(site: &Site, home: &str) -> Option<Value> {
+    let lines = site.attempt(&format!("new change status --json --genesis 0/{home}/genesis.json"));
+    serde_json::from_str(lines.ok()?.lines().next()?).ok()
+}
+
 fn wait_for(site: &Site, home: &str, mut test: impl FnMut(&Value) -> bool) {
-    eventually("the old epoch has come so far", || {
-        let lines =
-            site.attempt(&format!("new change status --json --genesis 0/{home}/genesis.json"));
-        serde_json::from_str(lines.ok()?.lines().next()?).ok().filter(&mut test)
-    });
+    eventually("the old epoch has come so far", || status_of(site, home).filter(&mut test));
 }
 
 /// Kills it ever later, until it has lived for some seconds. Then lets it run.
