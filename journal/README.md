@@ -747,3 +747,5 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
 | [2121](bug-2121-line-rewritten-in-place.md) | A start could destroy the ids of a queue's lost blocks. | fixed |
 | [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
+| [2141](bug-2141-one-benchmark.md) | One disturbed benchmark scaled down a second of runs. | fixed |
+| [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |

@@ -12,7 +12,7 @@ use lattice_protocol::{ChainInfo, Limits, OutgoingInfo, USUAL_BUNDLE_BYTES};
 use lattice_relay::testing::rules;
 use std::{fs, time::Instant};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
 };
 
@@ -46,9 +46,12 @@ async fn crowd(url: &str, query: &str) -> String {
         let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
         // A refusal may cut it short.
         _ = stream.write_all(&request).await;
-        let mut line = *b"HTTP/1.1 000";
-        stream.read_exact(&mut line).await.ok()?;
-        Some(String::from_utf8_lossy(&line[9..]).into_owned())
+        let mut answer = Vec::new();
+        BufReader::new(stream).read_until(b'}', &mut answer).await.ok()?;
+        let answer = String::from_utf8_lossy(&answer);
+        // A panic gives 500 too, and must not pass for a doubt.
+        assert!(!answer.contains("panicked"), "{answer}");
+        answer.split(' ').nth(1).map(str::to_owned)
     };
     let mut uploads: FuturesUnordered<_> = (0..40).map(upload).collect();
     loop {

@@ -7,7 +7,7 @@ use crate::{
 };
 use lattice_protocol::{
     Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, FROM_NEXT, Header,
-    Registration, RelayBlock, Rules, ValidatorIndex, Verdict,
+    Registration, RelayBlock, Rules, Signed, ValidatorIndex, Verdict, Waiver,
 };
 
 /// Enough validators for the draw to matter, and a multiple of three.
@@ -137,6 +137,8 @@ fn change(golden: &mut Golden, net: &mut Net, name: &str) {
     golden.text(&format!("{name}: closed state root"), net.state.root());
     golden.text(&format!("{name}: genesis hash"), new.validator_set.hash());
     golden.text(&format!("{name}: state root"), new.state.root());
+    let waiver = Signed::new(&new.validator_set, &new.identity(1), Waiver { validator: 1 });
+    golden.text(&format!("{name}: waiver"), serde_json::to_string(&waiver).unwrap());
 }
 
 #[test]
