@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+import threading
 import time
 
 from net import at_once, rules
@@ -21,8 +22,10 @@ class Producer:
         self.waiting, self.taken, self.numbers = [], [], itertools.count(1)  # Pieces of work: not yet taken, and not yet final.
         self.base, self.base_number = rules.ZERO, 0  # The newest block that is known to be final.
         self.finished, self.stopped = [], False
+        self.failed, self.lock = None, threading.RLock()  # The piece that `follow` found lost, and the guard of `taken` and `base`.
         net.thread(self.schedule)
         net.thread(self.run)
+        net.thread(self.watch)
 
     def due(self, count=1, size=None):
         low, high = self.sizes
@@ -44,10 +47,18 @@ class Producer:
         while not self.net.over.wait(0.02):
             while self.waiting and self.post():
                 pass
-            if self.taken:
-                self.follow()
+            failed, self.failed = self.failed, None
+            if any(piece is failed for piece in self.taken[:1]):
+                self.start_again()
+                time.sleep(0.3)
             if self.finished and self.rng.random() < 0.01:
                 self.repeat(self.rng.choice(self.finished))
+
+    def watch(self):
+        """Beside the posts, since a wait ends only when its proof is fetched."""
+        while not self.net.over.wait(0.02):
+            for piece in self.taken[:1]:
+                self.follow(piece)
 
     def repeat(self, piece):
         """A late retry of a post whose block is final."""
@@ -55,7 +66,8 @@ class Producer:
         self.net.ask(self.gateway, path, rules.bundle(piece["recipe"]), chain=self.chain, recipe=piece["recipe"], parent=piece["parent"], repeats=piece["id"])
 
     def post(self):
-        piece, parent = self.waiting[0], self.taken[-1]["id"] if self.taken else self.base
+        with self.lock:
+            piece, parent = self.waiting[0], self.taken[-1]["id"] if self.taken else self.base
         wait = self.rng.choice(["", "", "&wait=saved&wait_ms=300"]) if len(self.waiting) == 1 else ""
         send = lambda: self.net.ask(
             self.gateway, f"/v1/chains/{self.chain}/blocks?parent={parent}{self.query}{wait}", rules.bundle(piece["recipe"]),
@@ -76,17 +88,18 @@ class Producer:
             self.start_again()
         time.sleep(0.3)
 
-    def follow(self):
-        piece = self.taken[0]
+    def follow(self, piece):
         answer = self.net.ask(self.gateway, f"/v1/blocks/{piece['id']}?wait_ms=150", producer=True)
         stage = (answer["got"] or {}).get("stage")
         if stage == "final":
             proof = self.net.ask(self.gateway, f"/v1/blocks/{piece['id']}/proof", producer=True)
             if proof["status"] in (200, 410):
-                self.finished += [piece] * (piece["recipe"][1] < 100000)
-                self.done(piece["id"], piece["number"])
+                with self.lock:
+                    if self.taken and self.taken[0] is piece:
+                        self.finished += [piece] * (piece["recipe"][1] < 100000)
+                        self.done(piece["id"], piece["number"])
         elif stage in FAILED or answer["status"] in (404, 410):
-            self.start_again()
+            self.failed = piece
             time.sleep(0.3)
         elif answer["status"] != 200:
             time.sleep(0.3)
@@ -102,10 +115,11 @@ class Producer:
         if answer["status"] != 200:
             return
         tip = answer["got"]["final"]
-        if tip["number"] > self.base_number:
-            self.done(tip["id"], tip["number"])
-        self.waiting[:0] = [{**piece, "in_doubt": True} for piece in self.taken]
-        self.taken = []
+        with self.lock:
+            if tip["number"] > self.base_number:
+                self.done(tip["id"], tip["number"])
+            self.waiting[:0] = [{**piece, "in_doubt": True} for piece in self.taken]
+            self.taken = []
 
 
 def read(net, server, every_s=0.35):
