@@ -1,6 +1,6 @@
 # Bug 1150: a dropped block undoes an upgrade
 
-**Fixed.** The test of the core at d3265877 found it. The fix changes a rule of the relay chain, so it holds from [version 3 of the genesis](switching-on-a-rule.md) on.
+**Fixed in part.** The test of the core at d3265877 found it. The fix changes a rule of the relay chain, so it holds from [version 3 of the genesis](switching-on-a-rule.md) on.
 
 ## How it showed
 
@@ -39,5 +39,6 @@ An upgrade that queued blocks put off until a named one replaced it was never in
 ## Tests
 
 `an_upgrade_outlasts_a_lapse` and `an_upgrade_outlasts_an_invalid_block` failed before. The tests after them cover version 2, siblings, named starts, limits and a change of validators.
+`an_upgrade_outlasts_a_lapse_under_version_2` is expected to fail, since that version keeps its rule.
 
 **The cost** is 8 bytes for each floating start.

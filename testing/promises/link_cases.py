@@ -18,7 +18,7 @@ def sluggish(net: Net, query: str = "") -> bool:
     """Four backers are 0.3 to 3 s away, one lies, and the two near ones are paused in turn. So queued blocks fall
     overdue, and their extra uploads are broken off halfway (P11, P49; bugs 851 and 852)."""
     net.found({6: ["censor", "slow-chunks"]}, pace_ms=200)
-    producers = [Producer(net, "large", 0, (200_000, 2_000_000)), Producer(net, "quick", 1, query=query)]
+    producers = [Producer(net, "large", 0, (200_000, 2_000_000)), Producer(net, "quick", 1, query=query, backlog=1000)]
     for v, one_way_ms in zip(net.v, (300, 1000, 2000, 3000), strict=False):
         net.run("far.py", net.host, move_api(v), v.port, 1, one_way_ms)
     watch_everything(net)

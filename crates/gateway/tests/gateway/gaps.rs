@@ -164,6 +164,18 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "another block has its place")] // Open bug 2181.
+async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[]).await;
+    fs::write(disk.path().join(format!("queue/{:020}-{}", 3, id(&blocks[2]))), "junk").unwrap();
+    let gateway = validators.gateway_on(disk, None).await;
+    waits_for(&gateway, "", &blocks[2]).await;
+    let (status, _) = gateway.post(&format!("parent={}", id(&blocks[1])), "another").await;
+    assert_ne!(status, 200, "another block has its place");
+}
+
 /// Bug 1852.
 #[tokio::test]
 async fn a_lost_block_can_be_posted_again_after_an_upgrade() {

@@ -76,18 +76,30 @@ async fn a_burst_that_failed_runs_have_used_up_does_not_hide_them() {
     tokio::join!(names(Code::TooSlow), names(Code::Unavailable));
 }
 
-/// Bug 1401. Nothing is included here, so each chain still has its burst.
+/// How many blocks a gateway takes before its 429. Nothing is included, so the chain still has its burst.
+async fn room(interval_ms: u32, burst: u32) -> usize {
+    let validators = Validators::start(4).await;
+    validators.chain.lock().interval_ms = interval_ms;
+    validators.chain.lock().allowance.interval_ms = interval_ms;
+    validators.chain.lock().burst = burst;
+    let (gateway, mut taken) = (validators.gateway().await, 0);
+    while gateway.patiently("", "block").await.0 == 200 {
+        taken += 1;
+    }
+    assert_eq!(gateway.patiently("", "block").await.0, 429);
+    taken
+}
+
+/// Bug 1401.
 #[tokio::test]
 async fn it_takes_no_more_blocks_than_the_chains_rate_allows_in_half_a_minute() {
     for (interval_ms, burst, most) in [(1000, 1, 31), (6000, 16, 21), (60_000, 1, 64)] {
-        let validators = Validators::start(4).await;
-        validators.chain.lock().interval_ms = interval_ms;
-        validators.chain.lock().allowance.interval_ms = interval_ms;
-        validators.chain.lock().burst = burst;
-        let (gateway, mut taken) = (validators.gateway().await, 0);
-        while gateway.patiently("", "block").await.0 == 200 {
-            taken += 1;
-        }
-        assert_eq!((taken, gateway.patiently("", "block").await.0), (most, 429));
+        assert_eq!(room(interval_ms, burst).await, most);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "its queue is shorter")] // Open bug 2180.
+async fn it_queues_48_blocks_beyond_a_default_chains_window() {
+    assert_eq!(room(6000, 16).await, 16 + 48, "its queue is shorter");
 }

@@ -112,6 +112,16 @@ async fn a_stage_that_nobody_confirms_is_given_only_as_a_hint() {
 /// Bug 180.
 #[tokio::test]
 async fn posts_that_waive_the_look_need_fewer_rounds_than_there_are_posts() {
+    posts_share_rounds("current=false").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "each post waited for a round of its own")] // Open bug 1790.
+async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
+    posts_share_rounds("").await;
+}
+
+async fn posts_share_rounds(query: &str) {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
     assert_eq!(gateway.patiently("", "first").await.0, 200);
@@ -125,7 +135,7 @@ async fn posts_that_waive_the_look_need_fewer_rounds_than_there_are_posts() {
     });
     let bundles = ["a", "b", "c", "d", "e", "f", "g", "h"];
     for bundle in bundles {
-        assert_eq!(gateway.patiently("current=false", bundle).await.0, 200);
+        assert_eq!(gateway.patiently(query, bundle).await.0, 200);
     }
     let rounds = questions.load(Relaxed) / (validators.set.thresholds().faulty() + 1);
     assert!(rounds < bundles.len(), "each post waited for a round of its own");

@@ -61,19 +61,15 @@ async fn crowd(url: &str, query: &str) -> String {
     }
 }
 
-#[tokio::test]
+/// The servers have threads of their own, so that the uploads cannot keep them from talking.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
     let validators = Validators::start(4).await;
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     let block = gateway.patiently(&query, "one").await.1;
     assert_eq!(crowd(&gateway.url, &query).await, "500");
     let childless = format!("parent={}", block["id"].as_str().unwrap());
-    // The uploads can starve the stand-ins, and a gateway that hears nothing of them is in doubt.
-    let mut answers = Vec::new();
-    while answers.len() < 5 && answers.last().is_none_or(|it| it == "500") {
-        answers.push(crowd(&gateway.url, &childless).await);
-    }
-    assert_eq!(answers.last().unwrap(), "429", "{answers:?}");
+    assert_eq!(crowd(&gateway.url, &childless).await, "429");
 }
 
 /// A backup that is copied over a folder can leave two blocks with one number, and both go on.

@@ -277,6 +277,12 @@ fn an_upgrade_outlasts_an_invalid_block() {
 }
 
 #[test]
+#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
+fn an_upgrade_outlasts_a_lapse_under_version_2() {
+    assert_upgraded(&mut upgraded_before_a_drop(2, true));
+}
+
+#[test]
 fn under_version_2_an_upgrade_must_be_ordered_again_after_a_drop() {
     let mut net = upgraded_before_a_drop(2, true);
     assert_eq!(net.header(&chain(0), 0).rules, rules(0).hash());

@@ -49,6 +49,16 @@ fn a_full_quota_gives_way_only_to_a_block_or_to_an_order_that_names_one() {
 }
 
 #[test]
+#[should_panic(expected = "it still waits")] // Open bug 2182.
+fn an_idle_chains_upgrade_waits_no_more_than_a_minute_for_room() {
+    let mut net = Net::new(4, 1);
+    allow(&mut net, |it| it.module_quota = 5 * rules(1).module.len() as u32 + 9);
+    (1..5).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
+    net.idle(70_000);
+    assert!(!waits(&net, 5), "it still waits");
+}
+
+#[test]
 fn lower_limits_spare_one_queue() {
     let mut net = Net::new(4, 1);
     allow(&mut net, |it| it.limits.fuel = 1000);

@@ -1,0 +1,11 @@
+# Bug 2182: An idle chain's upgrade can wait without end
+
+**Open.** The review of the promises at a33eabe7 found that P264 had been reworded to fit the system.
+
+**How it shows.** Under version 3, upgrades with no block between fill a chain's quota with outgoing modules. The next one waits for a block, where version 2 promised a minute at most.
+
+**The cause** is the fix of [bug 303](bug-303-a-fifth-upgrade.md). After the minute, the upgrade dropped the queue of a gateway that was cut off.
+
+**Why the fix stays.** The relay chain cannot tell that gateway from an idle one, and a loss is worse than a wait. The owner can end the wait with `--from`. Nothing was built.
+
+**The test** is `an_idle_chains_upgrade_waits_no_more_than_a_minute_for_room`, which is expected to fail.
