@@ -802,3 +802,39 @@ Two promises were reworded.
 A model that wrote none of these edits found them stricter than before, apart from two. The planted stall is **milder**, since the search still misses it among 31. Without the patch, the strategy that finds it gives 6.3 s.
 `a_block_that_overruns_its_time_is_turned_away` is **milder** too. Its set-up once measured 32 ms for a block that usually counts 80, so the block now has three times the work.
 The likely cause is that `scaled` in the sandbox trusts one benchmark of 1 ms. Taking the least of several would make lapses likelier on busy machines, and has not been tried.
+
+## A fourth check, up to a33eabe7
+
+A model that wrote none of them read these changes.
+
+| change | verdict |
+|---|---|
+| `a_rejected_registration_ends_at_its_last_height`, in `capacity.rs` | Stricter. It lost no line, and demands exactly `NameTaken` for a late copy. |
+| `changes.py` records a successor's size | Stricter. Without that note the judge takes no new id. |
+| `fixes.py` | It has not changed since 57e10ceb. The verdicts on its last two edits stand: `crowds` is stricter, and `blackouts` as strict. |
+| `costly_neighbours/lapses.rs` | Stricter. The old tests play the same three crashes, and the expected failure of bug 380 must now pass. One new test demands a lapse, and one shows that bug's rest. |
+| `Site::post` repeats after 429 | As strict on each block's end and on the time. **Milder on room:** no carry-over test notices a queue that is too short. That is [bug 2180](bug-2180-a-shorter-queue.md), which now has an expected failure. |
+| `.ci/run` plays `slow_real_time` before `promises`, and not beside it | No test, limit or step changed. But the **conditions are milder,** and they changed just after two tests of a change of validators had failed, with starvation as a guess. The tier's own rule gives such tests their cores, so the order stays. It does not explain those failures. |
+
+It then made the milder tests strict again.
+
+| test | now |
+|---|---|
+| `a_post_that_there_is_no_room_to_read…` | It demands 429 at the first try. Its servers have threads of their own. It passed 60 times of 60, at a load average near 200. |
+| `posts_in_a_row_need_fewer_rounds…` | Its first form is back, and fails. That is [bug 1790](bug-1790-posts-behind-a-distant-quorum.md). |
+| The test of bug 1629 | A second one demands that a long trial does not wait either, and fails. So that bug is only fixed in part. |
+| The test of bug 1150 under version 2 | It pinned the bug as right. An expected failure now stands beside it. |
+
+Nine of the 236 promises differed from the list of 17f47d9e. P56, P88, P91 and P301 are stronger. P218 and P240 gave up what was itself a hole or a loss.
+P232, P234 and P264 had been **weakened** to fit the system. P232 and P264 have their words back, and P234 its substance. The shortfalls are bugs [2180](bug-2180-a-shorter-queue.md), [2181](bug-2181-a-damaged-blocks-place.md) and [2182](bug-2182-an-idle-chains-upgrade.md).
+
+### The producer of the acts
+
+That reviewer made these two changes itself.
+
+| change | why the old form was wrong | why the new one is as strict |
+|---|---|---|
+| `Producer` fetches proofs on a thread of its own | It asked for none while a post was due, so the rule `minute` [counted its own delay](bug-780-the-long-tier.md#ageing-and-freeing). | A wait still runs from when the work is due until its proof is in hand. The judge, the faults and the rates are unchanged. Posts no longer pause for reads, so the load is higher. |
+| The quick chain of `sluggish` has no cap on its backlog | No work fell due while 30 pieces were untaken. With posts of 2 s, that held the true wait to 59.2 s, and hid bug 1790. | More work falls due. The longest wait was 86.3 s. |
+
+Every other producer keeps that cap, so its waits show a slow gateway only if a post takes over 2 s.
