@@ -507,7 +507,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | fixed |
 | [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | fixed |
 | [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | fixed |
-| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | fixed |
+| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **fixed in part** |
 | [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **fixed in part** |
 | [1152](bug-1152-a-fetch-for-every-view.md) | A validator that returns opens a fetch for every view that it missed. | fixed |
 | [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
@@ -622,7 +622,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1626](bug-1626-a-slow-block-after-a-restart.md) | A restarted gateway built on a block that it had dropped as too slow. | fixed |
 | [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | fixed |
 | [1628](bug-1628-a-token-for-all.md) | A gateway accepted a token file that any user could read. | fixed |
-| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waited for another chain's. | fixed |
+| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waited for another chain's. | **fixed in part** |
 | [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **fixed in part** |
 | [1640](bug-1640-an-old-orphan.md) | A liar could have an earlier epoch's orphan called `received`. | fixed |
 | [1641](bug-1641-status-in-an-outage.md) | `lattice status` printed an age from before its wait, and a gateway advised a risk. | fixed |
@@ -749,3 +749,6 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
 | [2141](bug-2141-one-benchmark.md) | One disturbed benchmark scaled down a second of runs. | fixed |
 | [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |
+| [2180](bug-2180-a-shorter-queue.md) | A gateway queues fewer blocks than was promised. | **open** |
+| [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | **open** |
+| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **open** |
