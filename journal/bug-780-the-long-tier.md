@@ -1,6 +1,6 @@
 # Bug 780: The long tier has not passed as a whole
 
-**Open.** Its steps were run one by one on a machine that drills kept full, so none of their times means anything.
+**Open.** [The newest run](#step-by-step-on-a33eabe7) is at the end. At first, its steps were run one by one on a machine that drills kept full, so none of their times means anything.
 
 | step | commit | result |
 |---|---|---|
@@ -49,3 +49,21 @@ A stall four times as long was a wrong idea: silent liars set it off too, so it 
 On quieter cores, `retires` and `no_hints` then held on 71161f8b, with longest waits of 5.9 and 11.2 s.
 
 **The runner** now builds incrementally, and judges each patch while it builds the next. The real networks have three lines of quiet cores, since two of their steps took 38 and 68 minutes. The first release is built before them, and not inside a test.
+
+## Step by step, on a33eabe7
+
+The steps on real time had 4, 3 and 2 cores to themselves, where the tier gives each 5 or 6. The others shared 14 with many builds.
+
+| step | result |
+|---|---|
+| `long_simulated`, `generated`, `mechanisms` | passed |
+| `long_promises` | passed, with the case `upgrade` |
+| `acts` | Nine of eleven held, and all 49 tamperings were caught. `ageing` and `freeing` failed by the harness's fault. |
+
+### Ageing and freeing
+
+The rule `minute` counted 119.2 and 91.3 s. But in the same records, a reader saw each block of that chain final within 6.3 and 10.7 s of when it was due.
+The producer had one thread, and asked for no proof while a post was due. In `freeing` it fetched one in a whole minute, while the final tip stayed within five blocks of its newest post.
+That began with the fix of [bug 1020](bug-1020-sibling-of-a-final-block.md), we believe, since a post now takes most of the 0.15 s between two blocks.
+
+The producer [now fetches proofs beside its posts](changed-tests.md#the-producer-of-the-acts). Both acts were then played twice, and held. The waits were 2.3 and 1.6 s on the shared cores, and 15.0 and 39.8 s as two of four acts on three cores.
