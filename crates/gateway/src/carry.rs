@@ -50,10 +50,12 @@ impl Gateway {
                 self.change(|ledger| {
                     ledger.proven(&self.chain, &proof);
                     ledger.alive.remove(&header.number);
+                    ledger.filing.insert(header.number);
                     ledger.counts.finalized += 1;
                 });
                 self.start_deliveries(None);
                 self.keep_mail(&proof, &draft.bundle).await;
+                self.change(|ledger| ledger.filing.remove(&header.number));
                 self.insist(header, |disk, header| disk.finalize(header)).await;
             }
             Err(why) => self.bury(&header, self.end_by_ancestors(&header, why).await).await,

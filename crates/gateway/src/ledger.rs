@@ -85,6 +85,8 @@ pub(super) struct Ledger {
     pub damaged: BTreeMap<u64, BlockId>,
     /// Blocks that an earlier run dropped for their time, and that this one has not signed again.
     pub doomed: BTreeSet<BlockId>,
+    /// The numbers of final blocks that are no longer alive, and whose letters are being written.
+    pub filing: BTreeSet<u64>,
     pub rate: Rate,
     pub strays: Strays,
     dead: VecDeque<BlockStatus>,
@@ -113,6 +115,7 @@ impl Ledger {
             loose: BTreeSet::new(),
             damaged: found.damaged,
             doomed: found.doomed,
+            filing: BTreeSet::new(),
             rate: Rate::default(),
             strays: Strays::default(),
             dead: found.dead.into(),
@@ -179,6 +182,12 @@ impl Ledger {
     pub fn has_reached(&self, id: BlockId, stage: Stage) -> bool {
         let own = self.alive(id).map_or(Stage::Received, |block| block.stage);
         own >= stage || self.queued(id).is_none()
+    }
+
+    /// Whether every queued block up to this number has given up its messages.
+    pub fn has_filed(&self, last: u64) -> bool {
+        let spares = self.spares.iter().map(|it| &it.number);
+        self.alive.keys().chain(spares).chain(&self.filing).all(|number| *number > last)
     }
 
     /// A spare that may be alive now: its number is free, and it is decided or the next.

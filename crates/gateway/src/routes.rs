@@ -153,7 +153,8 @@ async fn post_block(
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let mut was_placed = false;
+    // Nobody else has a body of a chain's only producer.
+    let (mut was_placed, mut may_have_a_rival) = (false, options.current != Some(false));
     let (gateway, mut status) = loop {
         let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
         let (parent, taker) = (gateway.present_parent(options.parent).await, gateway.clone());
@@ -186,11 +187,18 @@ async fn post_block(
                 && ledger.may_lack_first_try(&post)
         };
         was_placed = post.is_placed;
-        match answer {
-            Err(doubt) if doubt.code == Code::Internal && may_learn => {
+        match (answer, post.parent) {
+            (Err(no), Some(parent)) if no.code == Code::WrongParent && may_have_a_rival => {
+                upload
+                    .hold(gateway.outwait_child(parent, bundle.clone()))
+                    .await
+                    .map_err(unread)??;
+                may_have_a_rival = false;
+            }
+            (Err(doubt), _) if doubt.code == Code::Internal && may_learn => {
                 upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
             }
-            answer => break (gateway, answer?),
+            (answer, _) => break (gateway, answer?),
         }
     };
     let wishes = options.wait.map(|_| gateway.wishes.clone());
@@ -237,7 +245,15 @@ async fn post_block(
         let problem = code.because(format!("the block is {}: {reason}", status.stage));
         return Err(Problem { block: Some(Box::new(status)), ..problem });
     }
-    let status = gateway.with_place_in_queue(status);
+    let mut status = gateway.with_place_in_queue(status);
+    let is_current = gateway.newest().ledger.borrow().freshness.is_current_for(arrived);
+    if !is_current && options.current != Some(false) && !status.stage.is_end() {
+        let next = status.waiting_for.map(|next| format!("; as last heard, for {next}"));
+        status.waiting_for = Some(format!(
+            "the validators to answer, so it may have come further{}",
+            next.unwrap_or_default()
+        ));
+    }
     Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))
 }
 

@@ -95,7 +95,10 @@ impl Gateway {
     /// # Errors
     /// If the gateway fails, or has no proof or bundle of the block.
     pub async fn receipt(&self, block: BlockId, transfer: usize) -> Result<Receipt, Error> {
-        let proof = self.get(&format!("blocks/{block}/proof")).await?.json().await?;
+        let proof: lattice_protocol::Proof =
+            self.get(&format!("blocks/{block}/proof")).await?.json().await?;
+        // It may be final under another id, in another envelope.
+        let block = proof.ruling.block;
         let bundle = self.get(&format!("blocks/{block}/bundle")).await?.bytes().await?.into();
         Ok(Receipt { transfer, bundle, proof })
     }

@@ -129,9 +129,11 @@ impl Gateway {
         let peer = |name: &ChainName| {
             let (received, pile) = (mailbox.received(name), piles.get(name));
             let tally = tallies.get(name).copied().unwrap_or_default();
+            // A restart may have lost the count of messages that are taken.
+            let sent = tally.sent.max(self.office.held.borrow().mailbox.received(name));
             let peer = Peer {
                 received,
-                waiting: pile.map_or(0, Pile::sent).max(tally.sent).saturating_sub(received),
+                waiting: pile.map_or(0, Pile::sent).max(sent).saturating_sub(received),
                 uncertain: (tally.is_uncertain() || unread.contains(name)).then_some(true),
                 ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
                 sent: mailbox.sent(name),

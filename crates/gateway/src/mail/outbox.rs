@@ -16,7 +16,7 @@ use lattice_http::{
 use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Silence, Source};
 use lattice_protocol::{ChainName, Proof, encode};
 use serde::Deserialize;
-use std::{convert::Infallible, ops::Range, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
@@ -138,7 +138,11 @@ impl Outbox<'_> {
         if start <= first && end >= sent {
             return Ok(letter);
         }
-        if timeout(5 * PAUSE, held.wait_for(|it| it.has_looked(tip))).await.is_ok() {
+        let look = async {
+            gateway.until(Duration::MAX, |it| it.has_filed(tip.header.number)).await;
+            drop(held.wait_for(|it| it.has_looked(tip)).await);
+        };
+        if timeout(5 * PAUSE, look).await.is_ok() {
             gateway.prove_all().await?;
             let letter = self.at_hand(tip, after, sent).await?;
             // Another reader may have found damage meanwhile.
@@ -179,8 +183,12 @@ impl Outbox<'_> {
             return Ok(Some(encode(&self.silence(Silence { finality, mailbox }).await?)));
         };
         let sent = source.sent();
+        let has_looked = || {
+            let has_filed = gateway.ledger.borrow().has_filed(number);
+            has_filed && gateway.office.held.borrow().has_looked(&tip)
+        };
         loop {
-            let has_looked = gateway.office.held.borrow().has_looked(&tip);
+            let had_looked = has_looked();
             let letter = self.find(&tip, after, sent).await?;
             let old = match letter.or_else(|| Letter::join([], &source, sent..sent).ok()) {
                 Some(old) if !old.source.finality.is_fit(&gateway.epochs()) => old,
@@ -191,9 +199,9 @@ impl Outbox<'_> {
                 letter => return Ok(Some(encode(&letter?))),
             }
             // They have no proof without a later message, so they are lost once that is.
-            if !gateway.office.held.borrow().has_looked(&tip) {
+            if !has_looked() {
                 return Err(still_looking());
-            } else if has_looked {
+            } else if had_looked {
                 after = Some(old.numbers().end);
             }
         }

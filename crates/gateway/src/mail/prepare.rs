@@ -129,6 +129,13 @@ impl Gateway {
         {
             answer = attempt().await;
         }
+        if answer.as_ref().is_err_and(|no| no.code == Code::WrongParent)
+            && let Ok((_, parent)) = self.place(options.parent).await
+        {
+            let waited = self.outwait_child(parent.id, body.clone()).await;
+            waited.map_err(|doubt| Code::Unavailable.because(doubt))?;
+            answer = attempt().await;
+        }
         let refusal = match answer {
             Err(refusal) if !refusal.code.is_passing() => refusal,
             answer => return answer,

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use lattice_client::{Undelivered, blocking, has_body};
 use lattice_http::{
     Code, Problem,
-    wire::{BlockStatus, Stage},
+    wire::{BlockStatus, ChainInfo, Stage},
 };
 use lattice_protocol::{BlockId, SignedHeader, Tip};
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
@@ -38,7 +38,17 @@ pub(crate) struct Strays {
     left: BTreeSet<BlockId>,
 }
 
+fn doubt(why: &str, parent: BlockId) -> Problem {
+    in_doubt(&Code::Unavailable.because(why), parent)
+}
+
 impl Ledger {
+    fn unplaced_child(&self, parent: BlockId) -> Option<Tip> {
+        let mut open = self.alive.range(self.final_number() + 1..).map(|it| it.1);
+        open.find(|it| it.header.parent == parent && it.stage < Stage::Saved)
+            .map(|it| it.header.tip())
+    }
+
     fn is_new(&self, id: BlockId) -> bool {
         !self.knows(id) && !self.flawed.contains(&id)
     }
@@ -157,16 +167,8 @@ impl Gateway {
             // The tip may have moved while the rules ran.
             return Ok(may_differ && !refusal.code.is_passing());
         };
-        let doubt = |why| in_doubt(&Code::Unavailable.because(why), parent);
-        let listed = timeout(DOUBT_TIME, self.list_held(&self.client, &terms)).await;
-        let mut listed = listed
-            .map_err(|_| doubt("too few validators have listed the blocks that they hold"))?;
-        listed.retain(|it| {
-            it.body.number == tip.number + 1 && self.ledger.borrow().is_new(it.body.id())
-        });
-        let validator_set = self.client.validator_set().clone();
-        let is_same = move |it: &SignedHeader| has_body(&validator_set, &it.body, &bundle);
-        let same = blocking(move || Vec::from_iter(listed.into_iter().filter(is_same))).await;
+        let mut same = self.held_with_body(&terms, (parent, tip.number + 1), bundle).await?;
+        same.retain(|it| self.ledger.borrow().is_new(it.body.id()));
         let child = self.ledger.borrow().children_among(&same).pop();
         if let Some(child) = child {
             self.change(|ledger| {
@@ -177,9 +179,51 @@ impl Gateway {
             return Ok(true);
         }
         if tip.number > terms.included.number && same.iter().any(|it| it.body.parent != parent) {
-            return Err(doubt("validators hold this body on what may be its parent's twin"));
+            return Err(doubt(
+                "validators hold this body on what may be its parent's twin",
+                parent,
+            ));
         }
         Ok(false)
+    }
+
+    /// A child that is only queued here may lose to the very body that it keeps out, if another gateway
+    /// has that. So it is given time to be included. Decide again afterwards.
+    pub(crate) async fn outwait_child(
+        &self,
+        parent: BlockId,
+        bundle: Bytes,
+    ) -> Result<(), Problem> {
+        self.until(DOUBT_TIME, |ledger| ledger.unplaced_child(parent).is_none()).await;
+        let open = {
+            let ledger = self.ledger.borrow();
+            ledger.unplaced_child(parent).zip(ledger.terms.clone().ok())
+        };
+        let Some((child, terms)) = open else { return Ok(()) };
+        let same = self.held_with_body(&terms, (parent, child.number), bundle).await?;
+        let ledger = self.ledger.borrow();
+        let may_win = |id| id != child.id && ledger.is_foreign(id) && !ledger.flawed.contains(&id);
+        if same.iter().any(|it| it.body.parent == parent && may_win(it.body.id())) {
+            return Err(doubt("validators hold this body, and its rival is not included", parent));
+        }
+        Ok(())
+    }
+
+    async fn held_with_body(
+        &self,
+        terms: &ChainInfo,
+        (parent, number): (BlockId, u64),
+        bundle: Bytes,
+    ) -> Result<Vec<SignedHeader>, Problem> {
+        let listed = timeout(DOUBT_TIME, self.list_held(&self.client, terms)).await;
+        let listed = listed.map_err(|_| {
+            doubt("too few validators have listed the blocks that they hold", parent)
+        })?;
+        let validator_set = self.client.validator_set().clone();
+        let is_same = move |it: &SignedHeader| {
+            it.body.number == number && has_body(&validator_set, &it.body, &bundle)
+        };
+        Ok(blocking(move || Vec::from_iter(listed.into_iter().filter(is_same))).await)
     }
 
     async fn take_up(self: &Arc<Self>, child: &SignedHeader) {

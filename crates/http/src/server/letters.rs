@@ -56,6 +56,8 @@ pub(super) async fn letter(
     if proof.header.mail.is_none() {
         return send(&site.limits, Bytes::new());
     }
+    // The proof may be its twin's, which has another envelope.
+    let id = proof.ruling.block;
     let letter = move |opened: Opened| {
         opened
             .letter(&to, Finality::of_block(proof))
