@@ -1,7 +1,9 @@
 """Cases on what orchestrators and hosts do to validators. cases.py runs them."""
 
 from time import sleep
+from unittest.mock import patch
 
+import changes
 import kept_mail_cases
 from acts import bring_back
 from net import Net, Server
@@ -176,6 +178,24 @@ def down_for_two_epochs(net: Net) -> bool:
     return has_retired(sleeper)
 
 
+def cut_to_fit_a_plan(net: Net) -> bool:
+    """Nobody endorses a plan that fits only once a waiting cut of the bundles is in force (bug 2002)."""
+    net.n = 4
+    net.found()
+    for chain in "abcd":
+        net.register(chain, interval_ms=6000)
+        assert net.cli("chain", "limits", chain, "--key", "registrar.key", "--bundle-bytes", 10_000)["code"] == 0
+    must = net.must
+    with patch.object(net, "must", lambda *words: must(*words, *(("--link-mbit", 6) if "--follows" in words else ()))):
+        new = list(changes.successor(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    net.v += new
+    for server in new:
+        server.start()
+    until("all have refused", lambda: not any(it.process for it in new), 150)
+    assert all("does not fit that plan" in it.last_words() for it in new)
+    return "open" in net.ask(net.v[0], "/v1/change")["got"]["phase"]
+
+
 def walled_in(net: Net) -> bool:
     """Old validators that cannot call the new ones retire all the same (bug 1546)."""
     kept_mail_cases.begin(net, 10)
@@ -193,6 +213,7 @@ def has_retired(validator: Server) -> bool:
 
 
 CASES = (
+    cut_to_fit_a_plan,
     *(replaced_by_readyz, mailboxes_by_readyz, no_threads, no_threads_after_a_pause, no_threads_at_a_start),
     *(no_threads_at_a_gateway, no_threads_at_a_paused_gateway),
     *(down_at_retirement, down_since_before_the_closing, down_for_two_epochs, walled_in),

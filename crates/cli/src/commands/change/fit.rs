@@ -3,7 +3,7 @@
 use anyhow::Context;
 use lattice_client::{Client, wire::ChainInfo};
 use lattice_protocol::{
-    CARRIED_EPOCH, InheritedChain, Opening, Registration, Rules, Succession, ValidatorSet,
+    CARRIED_EPOCH, InheritedChain, Limits, Opening, Registration, Rules, Succession, ValidatorSet,
 };
 use lattice_relay::State;
 
@@ -24,11 +24,17 @@ pub async fn check(old: &Client, charter: &ValidatorSet) -> anyhow::Result<()> {
 }
 
 /// A chain with its allowance, and with no block or module.
-fn bare(ChainInfo { name, owner, mut allowance, module_bytes, .. }: ChainInfo) -> InheritedChain {
+fn bare(chain: ChainInfo) -> InheritedChain {
+    let ChainInfo { name, owner, mut allowance, module_bytes, schedule, outgoing, .. } = chain;
     // A chain whose quota was cut still holds the modules that it had.
     allowance.module_quota =
         allowance.module_quota.max(module_bytes.try_into().unwrap_or(u32::MAX));
-    let rules = Rules { module: Default::default(), limits: allowance.limits };
+    // And one whose bundles were cut holds room for those that its next blocks may still have.
+    let sizes = schedule.iter().chain(outgoing.iter().map(|it| &it.rules));
+    let bundle_bytes =
+        sizes.map(|it| it.limits.bundle_bytes).max().unwrap_or(allowance.limits.bundle_bytes);
+    let rules =
+        Rules { module: Default::default(), limits: Limits { bundle_bytes, ..allowance.limits } };
     InheritedChain {
         tip: Registration::new(name.clone(), owner, rules.clone()).origin(),
         name,
