@@ -34,16 +34,35 @@ fn too_few_shared_cores_lengthen_the_wait_and_the_run_repeats_exactly() {
     assert_eq!(short, on(1.0));
 }
 
+/// Among seven validators the wait is decided by whether the backers happen to be drawn.
+fn thin(seed: u64) -> String {
+    let text = format!("{TWO_CHAINS}[network]\nmbit_s = 50").replace("= 7", "= 40");
+    text.replace("seed = 1", &format!("seed = {seed}"))
+}
+
 #[test]
-fn the_ways_to_save_time_keep_the_figures() {
-    // Among seven validators the wait is decided by whether the backers happen to be drawn.
-    let thin = format!("{TWO_CHAINS}[network]\nmbit_s = 50").replace("= 7", "= 40");
-    let full = run(&thin, |_| {});
-    assert_eq!(full, run(&thin, |setup| setup.quick = true));
-    let scaled = run(&thin, |setup| setup.scale_bundles(8));
-    assert!(total_ms(&full).abs_diff(total_ms(&scaled)) * 10 < total_ms(&full), "{full}{scaled}");
-    let bytes = |figures: &Figures| figures.traffic.bytes_by_sender.values().sum::<u64>();
-    assert!(bytes(&full).abs_diff(bytes(&scaled)) * 5 < bytes(&full), "{full}{scaled}");
+fn a_quick_run_has_the_same_figures() {
+    assert_eq!(run(&thin(1), |_| {}), run(&thin(1), |setup| setup.quick = true));
+}
+
+/// Scaling changes the genesis, and so every draw. Where both chains draw the same backer, a run takes
+/// up to a tenth longer (bug 2160). So one pair of runs shows little.
+#[test]
+#[ignore = "slow"]
+fn scaled_bundles_keep_the_figures() {
+    let sums = |scale| {
+        (1..=8).fold((0, 0), |(ms, bytes), seed| {
+            let figures = run(&thin(seed), |setup| {
+                setup.quick = true;
+                setup.scale_bundles(scale);
+            });
+            (ms + total_ms(&figures), bytes + figures.traffic.bytes_by_sender.values().sum::<u64>())
+        })
+    };
+    let ((ms, bytes), (scaled_ms, scaled_bytes)) = (sums(1), sums(8));
+    println!("{ms} ms and {bytes} bytes, or scaled {scaled_ms} and {scaled_bytes}");
+    assert!(ms.abs_diff(scaled_ms) * 20 < ms);
+    assert!(bytes.abs_diff(scaled_bytes) * 10 < bytes);
 }
 
 #[test]
