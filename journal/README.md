@@ -70,6 +70,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | **Load** | | |
 | [runs-thrown-away](runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
 | [surplus-checks-and-a-slow-lead](surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
+| [the-pace-among-600](the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
 | [the-registrars-bound](the-registrars-bound.md) | Small storms that take all that the registrar grants keep the 60 s, with room to spare. |  |
 | **Tests and reviews** | | |
 | [arguments-checked](arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
@@ -755,6 +756,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
 | [2141](bug-2141-one-benchmark.md) | One disturbed benchmark scaled down a second of runs. | fixed |
 | [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |
+| [2160](bug-2160-scaled-runs-draw-anew.md) | The test of scaled bundles compared two different draws. | fixed |
 | [2180](bug-2180-a-shorter-queue.md) | A gateway queues fewer blocks than was promised. | **open** |
 | [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | **open** |
 | [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **open** |

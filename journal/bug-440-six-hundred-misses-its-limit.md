@@ -1,7 +1,8 @@
 # Bug 440: The drill `six-hundred` sometimes misses its limit
 
 **Open.** 600 validators fill a machine of 32 cores, so there is no margin. In [three whole runs](hand-over-timings.md) the p99 was 6.8, 6.8 and 8.2 s, against a limit of 8. Every block was final within 10 s.
-The bug stays open until three runs of three pass. No test shows it, since speed is measured only by drills.
+The bug stays open until three runs of three pass.
+`six_hundred_keeps_its_limits_on_a_machine_that_it_fills`, in `sim/late_scenarios`, is expected to fail. It is only a likeness: 60 simulated validators, with a quarter less CPU each than the drill's. With as much, they kept the limit.
 
 Two parts of it are fixed:
 

@@ -1,6 +1,6 @@
 # Bug 45: with too little CPU, accepted blocks wait for minutes
 
-**Fixed in part.** Accepted blocks no longer wait for minutes. But `six-hundred-overloaded` misses its 30 s, and [broke the 60 s in its last run](#under-the-one-credit). The miss of `second-crash` is now [bug 853](bug-853-an-outages-backlog.md).
+**Fixed in part.** Accepted blocks no longer wait for minutes. But `six-hundred-overloaded` misses its 30 s, with [31.5 and 38.5 s in its last runs](the-pace-among-600.md). The miss of `second-crash` is now [bug 853](bug-853-an-outages-backlog.md).
 
 **How it showed.** At 5a09828 `second-crash` recovered in 12.5 s against its 10, and `six-hundred-overloaded` took 37.3 s from acceptance against 30. Beside other work, accepted blocks waited 167 s.
 
@@ -118,7 +118,7 @@ The drill was played once on each of two commits, on 12 cores of a quiet machine
 The worst were due at 18 to 24 s, and so were not of the first burst.
 
 So the delay now falls three times as slowly on a starved machine. A trial of that took the small copy from 40 to 34 s. [That page](runs-thrown-away.md) has its cost, and the tries at refusing a part of the first burst.
-The test is `credits_come_back_more_slowly_where_cpu_is_short`. The 30 s are still missed, and the drill has not been played with it.
+The test is `credits_come_back_more_slowly_where_cpu_is_short`. In [two runs of the drill](the-pace-among-600.md) it kept the 60 s, and still missed the 30.
 
 ## `second-crash`
 

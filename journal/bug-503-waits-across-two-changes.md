@@ -27,3 +27,6 @@ It may only be starved, or may block on a lock. Its audit then reports forks tha
 The test is back in the landing check, unchanged, where its cores are its own.
 
 `blocks_end_within_a_minute_across_two_changes_on_a_starved_host`, in `sim/shortages`, is expected to fail. Blocks wait 114 s and more there, and 7 s without the changes.
+
+In that copy the closed epochs' relay chains go on beside the new one, so 34 validators share the CPU of ten. With twice the CPU the longest wait was 26 s, and with three times 6 s.
+Admission is not the cure: with the pace's delay and the backers' queues both unlimited, it was 89 s.

@@ -22,4 +22,4 @@ The pace now [takes the run off its delay](runs-thrown-away.md), and that page h
 The longest wait fell from 51 to 45 s, and that of the last blocks from 31 to 24 s. `the_queue_from_a_slow_spell_shrinks_while_the_load_lasts` tests it.
 
 **What is left.** Recovery fell from 40 to 34 s, so the first test is still expected to fail. Three of some twenty variants kept the 30 s, but their nearest neighbours did not, so we take that for chance.
-Chains that have caught up go on using the workers, since no backer knows when a block was due. The drill was not played again.
+Chains that have caught up go on using the workers, since no backer knows when a block was due. The drill then [recovered in 32.6 s](the-pace-among-600.md).

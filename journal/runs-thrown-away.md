@@ -70,4 +70,4 @@ With all five, the copy of [bug 560](bug-560-a-thousand-short-of-cpu.md) had a l
 | A cold backer takes two blocks, and new chains wait while the delay is over 10 s | 37 s in `first-burst`. A healthy cold network would refuse blocks too. |
 | Backers reveal their approvals whatever their tickets | 31.8 s for 32.6 in `first-burst`, and a recovery of 13.7 s for 11.9 in `backlog`. Fewer messages to later teams added nothing. |
 
-Nothing here was played among hundreds.
+Only what landed was [played among hundreds](the-pace-among-600.md).

@@ -35,6 +35,7 @@ fn thin_links_keeps_its_limits() {
 }
 
 /// The drill misses its limits on a machine that it fills. This is about such a machine.
+/// Open bug 851 is a part of that miss.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "it misses its limits")] // Open bug 38.
@@ -49,6 +50,20 @@ fn thin_links_keeps_its_limits_on_a_machine_that_it_fills() {
             setup.scale_bundles(12);
         },
     );
+}
+
+/// A tenth of the validators. With a tenth of the 32 cores they keep the limit, so they get fewer.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "expected p99_s")] // Open bug 440.
+fn six_hundred_keeps_its_limits_on_a_machine_that_it_fills() {
+    const HOST: Hosts = Hosts { count: 1, cores: 2.4, message_us: 35, slow: 0, slowdown: 1.0 };
+    let mut script = Script::parse(include_str!("../../../../scenarios/six-hundred.toml")).unwrap();
+    (script.scenario.validators, script.scenario.duration_s) = (60, 18.0);
+    let mut plan = script.plan(1400, 2).unwrap();
+    (plan.setup.quick, plan.setup.hosts) = (true, Some(HOST));
+    plan.setup.scale_bundles(32);
+    assert_eq!(measure(&plan).unwrap().misses(&script.scenario).join("; "), "");
 }
 
 /// Blocks may be refused in this state, but those that were accepted must end in time.
