@@ -56,9 +56,11 @@ The steps on real time had 4, 3 and 2 cores to themselves, where the tier gives 
 
 | step | result |
 |---|---|
-| `long_simulated`, `generated`, `mechanisms` | passed |
+| `long_simulated`, `generated`, `mechanisms`, `search` | passed |
 | `long_promises` | passed, with the case `upgrade` |
 | `acts` | Nine of eleven held, and all 49 tamperings were caught. `ageing` and `freeing` failed by the harness's fault. |
+| `small_attacks` | Three of four passed. `lax-backers` asks for four cores, and had three. It failed again on three, and passed twice on four. That is [bug 2183](bug-2183-a-short-deep-overload.md). |
+| `long_real_time` | 38 of 42 passed. The four are explained below. |
 
 ### Ageing and freeing
 
@@ -67,3 +69,23 @@ The producer had one thread, and asked for no proof while a post was due. In `fr
 That began with the fix of [bug 1020](bug-1020-sibling-of-a-final-block.md), we believe, since a post now takes most of the 0.15 s between two blocks.
 
 The producer [now fetches proofs beside its posts](changed-tests.md#the-producer-of-the-acts). Both acts were then played twice, and held. The waits were 2.3 and 1.6 s on the shared cores, and 15.0 and 39.8 s as two of four acts on three cores.
+With that producer `restarts`, `crowds` and `long_queues` held too, and all 49 tamperings were caught.
+
+### The tests on real time
+
+**Two carry-over tests** failed at once, since the folder that `LATTICE_RELEASE_1` named lacked `lattice-rogue`. With the whole folder, the same test program passed both. One is `a_network_of_the_first_release_is_carried_over_whole`.
+
+**Both tests of `false_pieces`** had too few cores. They run 301 validators, a flood and a clock that keeps a core busy. Each row is one run, and the limit is 30 s.
+
+| cores | pieces | cores used | relay blocks | the slowest three, s |
+|---|---|---|---|---|
+| 2 | of a proposed block | | 37 | 30.6 |
+| 2 | that nobody wants | | 39 | 35.5 |
+| 2 | none | 1.6 | 47 | 26.4 |
+| 4 | of a proposed block | 3.3 | 98 | 14.0 |
+| 4 | that nobody wants | 3.3 | 98 | 13.9 |
+
+Their clock should allow for that, and does not: it slowed by a sixth, while the validators lost three fifths of their speed. So they need four cores.
+
+**`a_validator_with_a_full_day…`** passed, after starts of 50 and 20 s. Its records shrank from 264 to 242 MB, which is only two segments. Its failure on 57e10ceb is **still unexplained,** and we no longer have that log.
+By reading, records are pruned in the same call as chunks, and by the same floor.

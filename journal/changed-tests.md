@@ -838,3 +838,18 @@ That reviewer made these two changes itself.
 | The quick chain of `sluggish` has no cap on its backlog | No work fell due while 30 pieces were untaken. With posts of 2 s, that held the true wait to 59.2 s, and hid bug 1790. | More work falls due. The longest wait was 86.3 s. |
 
 Every other producer keeps that cap, so its waits show a slow gateway only if a post takes over 2 s.
+
+## Changes after a33eabe7
+
+The same reviewer, who wrote none of these, read each hunk of a test that lost a line.
+
+| change | verdict |
+|---|---|
+| `fail_over` | Stricter. Two of its four bodies now name what they take, and must still get exactly `wrong-mail`. The other two must get their twin's id, where the old test demanded bug 1856. |
+| `blocks_that_are_posted_as_the_seal_begins_are_kept` | Stricter on the outcome, since all 24 must be final, and it pauses the real seal. The old stand-in also showed that a queue is dropped if its chain was already suspended. Now only that chain's saved blocks are demanded, and a paused gateway shows the rest of bug 1301. |
+| `a_ledger_is_kept_whoever_may_read_it`, and the test of bug 1843 | As strict for real ledgers. The second must pass again, with more bodies. |
+| The outside judge's rules 16 and 43 allow 30 blocks, and not 16 | The old rules were wrong, since the documented window of those chains is 30. The new ones take it from the registered interval, and 31 is caught. But rule 43 is **milder in effect:** its chain has only 24 blocks queued, so a real run hardly reaches the bound. It needs a queue of over 30. |
+| `a_gateway_that_slept_through_four_changes…` | As strict on the queue. Its wait also ends once every validator of that epoch has exited with 0 and left its mark. |
+| `a_block_that_overruns_its_time_is_turned_away` | It has its form from before 579e330d again. |
+| `crowd`, `rival_like_an_envelope`, `new_chain_old_silence`, `mount_point_after_a_restore` | Stricter. |
+| The list of cases, in 841c51fd | A merge **dropped** all cases of heirlooms and of the outbox. They are back. |

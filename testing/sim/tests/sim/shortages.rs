@@ -45,6 +45,17 @@ fn a_flood_of_disputes_keeps_its_limit_on_a_crowded_host() {
 
 #[test]
 #[ignore = "long"]
+#[should_panic(expected = "under half the mean service")] // Open bug 2183.
+fn a_short_and_deep_overload_serves_every_chain_alike() {
+    let text = include_str!("../../../../scenarios/attacks/lax-backers.toml");
+    let text = text.replace("name = \"lax-backers\"", "");
+    for cores in [2.0, 1.25, 2.1, 1.1] {
+        assert_eq!(misses(&text, 213, on_hosts(1, cores)), "");
+    }
+}
+
+#[test]
+#[ignore = "long"]
 #[should_panic(expected = "waited 60 s or more")] // Open bug 503.
 fn blocks_end_within_a_minute_across_two_changes_on_a_starved_host() {
     let chains = chains(1, 1000, 4000, 1);
