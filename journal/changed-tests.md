@@ -853,3 +853,4 @@ The same reviewer, who wrote none of these, read each hunk of a test that lost a
 | `a_block_that_overruns_its_time_is_turned_away` | It has its form from before 579e330d again. |
 | `crowd`, `rival_like_an_envelope`, `new_chain_old_silence`, `mount_point_after_a_restore` | Stricter. |
 | The list of cases, in 841c51fd | A merge **dropped** all cases of heirlooms and of the outbox. They are back. |
+| `the_ways_to_save_time_keep_the_figures` is now two tests | The old one was wrong, since its two runs had different draws. The exact half is unchanged. The other is stricter on a bias, with half the margins over eight seeds, and no longer bounds any single run. |
