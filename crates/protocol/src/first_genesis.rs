@@ -5,12 +5,12 @@ use crate::{
     Reservation, Rules,
 };
 use borsh::BorshSerialize;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// The `least_checkers` of a genesis that has no such field. Its hash leaves that number out.
 const UNSTATED_CHECKERS: u32 = 48;
 
-#[derive(BorshSerialize, Deserialize)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Genesis {
     version: u8,
@@ -22,7 +22,7 @@ struct Genesis {
     chains: Vec<Registration>,
 }
 
-#[derive(BorshSerialize, Deserialize)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Params {
     pace_ms: u32,
@@ -44,10 +44,10 @@ fn unstated_checkers() -> u32 {
 }
 
 fn unless_unstated(checkers: &u32, out: &mut impl borsh::io::Write) -> borsh::io::Result<()> {
-    if *checkers == UNSTATED_CHECKERS { Ok(()) } else { checkers.serialize(out) }
+    if *checkers == UNSTATED_CHECKERS { Ok(()) } else { BorshSerialize::serialize(checkers, out) }
 }
 
-#[derive(BorshSerialize, Deserialize)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Member {
     identity: PublicKey,
@@ -60,7 +60,7 @@ struct Member {
     api: String,
 }
 
-#[derive(BorshSerialize, Deserialize)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
 struct Registration {
     name: ChainName,
     owner: PublicKey,
@@ -74,7 +74,7 @@ struct Registration {
 
 /// Its hash, and what it says in today's terms. Settings that it lacks have their defaults.
 pub(crate) fn read(json: &[u8]) -> Result<(Digest, crate::Genesis), GenesisError> {
-    let first: Genesis = serde_json::from_slice(json)?;
+    let first: Genesis = crate::spelling::parse_objects(json)?;
     // The settings, the registrar and the number of validators are hashed in a row. Without
     // `least_checkers`, that number is where the key would otherwise end. So a key that ends like
     // such a number would let the same bytes be read both ways. One in four million does.

@@ -118,7 +118,7 @@ impl ValidatorSet {
             }
             checked => checked?,
         }
-        Self::new(serde_json::from_slice(json)?)
+        Self::new(crate::spelling::parse_objects(json)?)
     }
 
     pub fn genesis(&self) -> &Genesis {

@@ -38,6 +38,7 @@ function readCurrent(source) {
     isValidatorSet(former) && (seats ? epoch >= 2 : epoch === CARRIED_EPOCH && !opening.awaited),
     "it does not say rightly which epoch it follows",
   );
+  ensure(follows.predecessor_apis.length === former.length, "it must give one URL for each earlier validator");
   const link = {
     epoch,
     predecessor,

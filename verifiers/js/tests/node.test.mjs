@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { blake3 } from "@noble/hashes/blake3.js";
-import { verify } from "../src/index.mjs";
+import { readGenesis, verify } from "../src/index.mjs";
 import { readGenesisOnThreads } from "../threads.mjs";
 import { play } from "./vectors.mjs";
 
@@ -28,6 +28,13 @@ test("it agrees with every vector", async () => {
   const { played, wrong } = await play(read);
   assert.deepEqual(wrong, []);
   assert.ok(played > 400);
+});
+
+// Bug 2024.
+test("a later genesis gives one URL for each earlier validator", () => {
+  const file = JSON.parse(read("third.genesis.json"));
+  file.follows.predecessor_apis.pop();
+  assert.throws(() => readGenesis(JSON.stringify(file)), /one URL for each/);
 });
 
 test("threads that share a genesis miss no validator's proof of possession", async () => {
