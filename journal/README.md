@@ -736,11 +736,14 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
 | [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
 | [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
+| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | fixed |
+| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | **fixed in part** |
 | [2002](bug-2002-a-waiting-cut-and-a-plan.md) | `join` endorsed a plan that only a waiting cut would have made fit. | fixed |
 | [2020](bug-2020-refused-for-a-queued-rival.md) | A body got `wrong-parent` for a rival that was only queued, and became final. | **fixed in part** |
 | [2021](bug-2021-a-twins-proof-and-a-losers-bundle.md) | `/letters` joined a twin's proof with the loser's bundle. | fixed |
 | [2022](bug-2022-a-repeats-stage-in-an-outage.md) | In an outage, a repeat got 200 with a stage that was out of date. | **fixed in part** |
 | [2023](bug-2023-an-old-count-of-taken-messages.md) | After a restart, an earlier parent's inbox counted too few messages. | fixed |
+| [2024](bug-2024-two-verifiers-and-an-edited-genesis.md) | The two verifiers disagreed on edited genesis files. | fixed |
 | [2040](bug-2040-one-damaged-letter.md) | One damaged file made the outbox call all later messages lost. | fixed |
 | [2041](bug-2041-implied-mail-after-an-import.md) | After an import, messages in proofless blocks were called lost. | fixed |
 | [2042](bug-2042-mail-of-an-unfinished-restore.md) | A message was called lost while its backup was still to be read. | fixed |
