@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import sys
 import threading
 from time import sleep
 from types import SimpleNamespace
@@ -11,6 +12,8 @@ import judge
 from acts import bring_back, each
 from clients import Producer, drain, read, watch_everything
 from fixes import move_api
+from gateway_cases import post, post_line
+from kept_mail_cases import begin, change_validators
 from mail_cases import Correspondence, all_has_crossed, open_banks
 from net import Net, Server
 from pages import history, keep_archive, read_archive, read_pages, verdict
@@ -155,4 +158,23 @@ def retires(net: Net) -> bool:
     return held and left == {"data-"} and set(tips) == {200}
 
 
-CASES = money_changes, lying_change, retires
+def stored_behind_an_old_silence(net: Net) -> bool:
+    """A new disk takes up a block of epoch 2 while epoch 1, which never had its chain, is off (bug 2075)."""
+    begin(net, 86400)
+    first = dict(enumerate(net.v))
+    second = change_validators(net, first, [0, 1, 2, 3], 2)
+    shutil.copy(second[0].home / "genesis.json", net.genesis)
+    net.register("a", "--burst", 1, interval_ms=3_600_000)
+    parent = post(net, gateway := net.gateway("a"), b"first", "wait=final")["id"]
+    [block] = post_line(net, gateway, parent, [b"payment"])
+    assert net.until_stored(gateway, block)
+    gateway.wipe()
+    third = change_validators(net, second, [0, 1, 2, 3], 3)
+    shutil.copy(third[0].home / "genesis.json", net.genesis)
+    if "--control" not in sys.argv:
+        each(Server.kill, first.values())
+    gateway.start()
+    return bool(gateway.whole(40))
+
+
+CASES = money_changes, lying_change, retires, stored_behind_an_old_silence
