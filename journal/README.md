@@ -752,6 +752,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2045](bug-2045-a-limit-during-a-seal.md) | A limit that was ordered during a seal was undone. | fixed |
 | [2046](bug-2046-an-upgrade-during-a-seal.md) | An owner could undo a cut of memory during a seal. | fixed |
 | [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
+| [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
