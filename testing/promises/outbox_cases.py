@@ -2,13 +2,14 @@
 
 import shutil
 from time import sleep
+from urllib.request import urlopen
 
 from acts import bring_back
 from kept_mail_cases import begin, hand_over, outlast, wait_until_gone
 from letter_cases import PAYMENTS, give_archive, paying
 from net import Net
 from postman import Chain, until
-from restore_cases import bad_sector, flip
+from restore_cases import bad_sector, flip, with_an_inner_archive
 
 
 def exported(bank: Chain) -> list[bytes]:
@@ -98,4 +99,59 @@ def mailboxes_of_one_name(net: Net) -> bool:
     return True
 
 
-CASES = (one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name)
+def letters_that_come_back(net: Net) -> bool:
+    """Messages are found again once their disk, or their file, is back (P113; bugs 2060, 2063)."""
+    begin(net, 10)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    bank.make(paying(0))
+    outlast(net, bank.make(paying(1)))
+    (gateway := bank.gateway).exchange()
+    assert bank.call("/outbox/shop?after=0").status == 503
+    gateway.exchange()
+    assert exported(bank) == PAYMENTS[:2]
+    for kept in (PAYMENTS[1:2], PAYMENTS[:2]):
+        flip(0)(gateway.data / "mail/out/1")
+        assert exported(bank) == kept
+    gateway.wipe()
+    (gateway.data / "import").mkdir(parents=True)
+    bring_back([gateway])
+    early = bank.call("/outbox/shop?after=0")
+    return early.status == 503 and b"`import`" in early.body
+
+
+def read_of_an_absent_archive(net: Net) -> bool:
+    """A read while the archive's disk is away makes no block count as lost (P239; bug 2081)."""
+    begin(net, 10)
+    give_archive(gateway := (bank := Chain(net, "bank", "")).gateway)
+    for _ in range(6):
+        bank.make(b"")
+    wait_until_gone(net, "/v1/chains/bank/final/5")
+    gateway.kill()
+    bring_back([gateway])
+    sleep(3)
+    (point := gateway.home / "archive").rename(gateway.home / "disk")
+    assert bank.call("/final/2").status == 503
+    sleep(8)
+    (gateway.home / "disk").rename(point)
+    sleep(3)
+    with urlopen(f"http://{net.host}:{gateway.port}/metrics") as metrics:
+        return b"gateway_archive_lost_blocks 0\n" in metrics.read()
+
+
+def bundle_of_an_unfinished_restore(net: Net) -> bool:
+    """A bundle is not called expired while the backup's file is still to be read (P116; bug 2074)."""
+    begin(net, 10)
+    gateway = (bank := with_an_inner_archive(net, "bank")).gateway
+    outlast(net, block := bank.make(b"first"))
+    gateway.copy_disk()
+    gateway.wipe()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    bad_sector(max(gateway.data.glob(f"import/archive/blocks/*/{block['id']}")))
+    bring_back([gateway])
+    return bool(bank.call(f"/v1/blocks/{block['id']}/bundle").status == 503)
+
+
+CASES = (
+    *(one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name),
+    *(letters_that_come_back, read_of_an_absent_archive, bundle_of_an_unfinished_restore),
+)

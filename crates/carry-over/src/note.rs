@@ -57,7 +57,12 @@ impl Note {
         ensure!(seen.sequence <= now.registrar_sequence, "the validators are behind this folder");
 
         let has_new_allowance = now.terms.allowance != seen.allowance;
-        if has_new_allowance || !seen.is_drained {
+        let has_owner_ordered =
+            self.owners_sequence.replace(now.sequence).is_some_and(|it| it != now.sequence);
+        // Rules that have fuel again may be half way back, and are nobody's will.
+        let has_new_rules =
+            !has_fuel && (has_owner_ordered || now.registrar_sequence > seen.sequence);
+        if has_new_allowance || has_new_rules || !seen.is_drained {
             let memory_bytes = self.former.allowance.limits.memory_bytes;
             self.former.take_limits(&now.terms, seen.allowance.limits);
             let allowed = &mut self.former.allowance.limits.memory_bytes;
@@ -66,8 +71,6 @@ impl Note {
             }
         }
         // To suspend a suspended chain shows only in the sequence, and a new allowance may be the owner's.
-        let has_owner_ordered =
-            self.owners_sequence.replace(now.sequence).is_some_and(|it| it != now.sequence);
         let is_unexplained = now.registrar_sequence - seen.sequence
             > u64::from(has_new_allowance && !has_owner_ordered);
         self.former.suspended =
@@ -109,6 +112,9 @@ impl Note {
                 && now.terms.allowance.limits.memory_bytes < self.former.most_memory_bytes();
             if lacks_memory || now.terms.is_stuck_below(&self.former) {
                 return Ok(Some(self.drain(now)));
+            } else if let Some(bundle_bytes) = now.terms.stuck_bundle_bytes(&self.former) {
+                let limits = Limits { bundle_bytes, ..now.terms.allowance.limits };
+                return Ok(Some(self.limit(now, NEVER, limits)));
             } else if let Some((from, limits)) = now.terms.step_towards(&self.former) {
                 return Ok(Some(self.limit(now, from, limits)));
             } else if now.terms.allowance.limits != allowed {

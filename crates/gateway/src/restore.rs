@@ -49,10 +49,10 @@ pub(crate) fn import(
         !["token", "lost+found", ARCHIVE_NOTE].contains(&&*name) && !name.starts_with("import")
     };
     let paths = Vec::from_iter(entries(&source)?.into_iter().filter(is_data));
-    // A mount leaves an empty folder behind.
+    // A mount leaves an empty folder behind, but the backup may also be yet to come.
     if paths.is_empty() && source.is_dir() {
         tracing::warn!(folder = %source.display(), "there is no backup in it");
-        return Ok(Import::default());
+        return Ok(Import { has_left_out: true, ..Import::default() });
     }
     let mut ours = Ours { known, chain };
     ours.learn(data).and_then(|()| ours.learn(&source))?;

@@ -82,12 +82,15 @@ impl Terms {
         }
         let (allowed, memory) =
             (self.allowance.limits, sealed.memory_bytes.max(self.most_memory_bytes()));
+        let new = now.allowance.limits.memory_bytes;
+        // A raise does not show in rules that the seal has raised already.
+        let hidden_raise = (sealed.memory_bytes < memory && memory <= new).then_some(new);
         let mut taken = Self { suspended: self.suspended, ..now.clone() };
         for rules in taken.schedule.iter_mut().filter(|rules| rules.limits.fuel == 0) {
             let Scheduled { from_number, limits: now, .. } = *rules;
             let former = *self.rules_at(from_number).unwrap_or(rules);
             let then = former.limits;
-            let limits = Limits {
+            let mut limits = Limits {
                 fuel: then.fuel,
                 memory_bytes: pick(
                     now.memory_bytes,
@@ -102,6 +105,9 @@ impl Terms {
                     sealed.bundle_bytes,
                 ),
             };
+            if then.memory_bytes == allowed.memory_bytes && now.memory_bytes == memory {
+                limits.memory_bytes = hidden_raise.unwrap_or(limits.memory_bytes);
+            }
             let hashed = Some(former.hashed.unwrap_or(then)).filter(|it| *it != limits);
             *rules = Scheduled { from_number, limits, hashed, ..former };
         }
@@ -123,6 +129,14 @@ impl Terms {
     pub(crate) fn is_stuck_below(&self, former: &Self) -> bool {
         self.allowance.limits.fuel > 0
             && self.beside(former).any(|(_, now, then)| now.fuel == 0 && then.fuel > 0)
+    }
+
+    /// The same for a bundle size that the seal has cut, once an order has raised the allowance's.
+    pub(crate) fn stuck_bundle_bytes(&self, former: &Self) -> Option<u32> {
+        let allowed = self.allowance.limits.bundle_bytes;
+        let sizes = self.beside(former).map(|(_, now, then)| (now.bundle_bytes, then.bundle_bytes));
+        let stuck = sizes.filter(|(now, then)| *now < allowed && allowed <= *then);
+        stuck.map(|it| it.0).min().filter(|_| !self.has_fuel())
     }
 
     /// The first block whose `former` limits an order can give back, and the allowance that does it.

@@ -144,6 +144,51 @@ fn limits_and_suspensions_that_are_ordered_during_a_seal_stand() {
     assert_eq!([barred.suspended, idle.suspended], [true, false]);
 }
 
+fn limit_at(site: &Site, name: &str, number: u64, limit: &str) -> Value {
+    let chain = chain(site, name);
+    let mut schedule = chain["schedule"].as_array().unwrap().iter();
+    schedule.rfind(|it| it["from_number"].as_u64() <= Some(number)).unwrap()["limits"][limit]
+        .clone()
+}
+
+/// Bugs 2070 to 2072.
+#[test]
+#[ignore = "long"]
+fn a_waiting_cut_is_called_off_during_a_seal_only_by_the_registrar() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    order(site, "limits busy --bundle-bytes 10000 --from 1");
+    let all = || ["busy", "barred"].map(|name| terms(site, name));
+    let before = all();
+    order(site, "limits busy --bundle-bytes 1000");
+    order(site, "limits barred --memory 8388608");
+    order(site, "limits idle --memory 8388608");
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    order(site, "limits busy --bundle-bytes 10000");
+    order(site, "limits barred --memory 67108864");
+    site.run(&format!("old chain upgrade {OLD} --key team.key idle rules.wat --from 1"));
+    site.run(&format!("new change unseal {REGISTRAR} change"));
+    assert!(all() == before, "the terms have changed");
+    assert_eq!(limit_at(site, "idle", 100, "memory_bytes"), 8 << 20);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the cut waits again")] // Open bug 2073.
+fn a_cut_is_brought_forward_during_a_seal() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    let cuts = ["limits busy --bundle-bytes 1000", "limits idle --memory 8388608"];
+    cuts.iter().for_each(|cut| order(site, cut));
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    cuts.iter().for_each(|cut| order(site, &format!("{cut} --from 1")));
+    site.run(&format!("new change unseal {REGISTRAR} change"));
+    assert_eq!(limit_at(site, "idle", 1, "memory_bytes"), 8 << 20);
+    assert!(limit_at(site, "busy", 1, "bundle_bytes") == 1000, "the cut waits again");
+}
+
 fn expect_final(site: &Site, gateway: &str, blocks: &[String]) {
     for id in blocks {
         let status = site.json(&format!("{gateway}/v1/blocks/{id}?wait_ms=25000"));

@@ -158,6 +158,7 @@ impl Archive {
                 reached = self.imply(network, proof.header, expired.start)?;
             }
         }
+        self.is_in_place()?;
         let mut numbers = self.numbers.lock();
         for gap in Vec::from_iter(numbers.done.gaps(&expired)) {
             let (first, last) = (gap.start, gap.end - 1);

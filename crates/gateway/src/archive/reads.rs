@@ -56,6 +56,9 @@ impl Archive {
     }
 
     fn fetch_again(&self, number: u64, path: &Path) {
+        if self.is_in_place().is_err() {
+            return;
+        }
         let mut numbers = self.numbers.lock();
         if numbers.done.contains(&number) && !numbers.lost.contains(&number) {
             tracing::warn!(path = %path.display(), "a file of the archive is damaged or gone");

@@ -254,8 +254,9 @@ impl super::Held {
         for (receiver, files) in &mut self.sent {
             // An envelope's file is filled for one receiver at a time.
             if (receiver == to || matches!(origin, Origin::Final(_)))
-                && files.remove(&origin).is_some()
+                && let Some(numbers) = files.remove(&origin)
             {
+                self.lost.entry(receiver.clone()).or_default().insert(origin, numbers);
                 (self.losses, self.is_past_whole) = (self.losses + 1, false);
             }
         }

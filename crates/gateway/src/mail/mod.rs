@@ -106,6 +106,8 @@ struct Held {
     is_past_whole: bool,
     /// How often a kept letter was found damaged or gone.
     losses: u64,
+    /// Those letters, as `sent` had them.
+    lost: BTreeMap<ChainName, BTreeMap<Origin, Range<u64>>>,
     /// The import has left files out, which the next start may bring.
     awaits_a_backup: bool,
     /// Blocks that may be final, whose envelopes wait for a proof.

@@ -63,16 +63,33 @@ impl Outbox<'_> {
         Some((first, files))
     }
 
+    /// The operator may have put a lost file back.
+    async fn regain(&self, least: u64) -> Result<(), Problem> {
+        let lost = self.0.office.held.borrow().lost.get(self.1).cloned().unwrap_or_default();
+        for (origin, _) in lost.into_iter().filter(|(_, numbers)| numbers.end > least) {
+            let to = self.1.clone();
+            let read = self.0.in_store(move |store, _| store.sent(origin, &to));
+            let Some(letter) = read.await.map_err(|_| disk_fails())? else { continue };
+            self.0.office.change(|held| {
+                held.lost.entry(self.1.clone()).or_default().remove(&origin);
+                held.note_sent(origin, &vec![(self.1.clone(), letter)]);
+            });
+        }
+        Ok(())
+    }
+
     /// One letter with the first messages that are kept from number `least` on.
     async fn kept(&self, least: u64, most_bytes: usize) -> Result<Option<Letter>, Problem> {
+        self.regain(least).await?;
         let Some((first, files)) = self.files(least) else { return Ok(None) };
         let to = self.1.clone();
-        let read = self.0.in_store(move |store, _| {
+        let read = self.0.in_store(move |store, disk| {
             let (mut pile, most) = (Pile::default(), first + MAX_IN_A_LETTER as u64);
             let (mut next, mut lost) = (first, Vec::new());
             for (origin, numbers) in files {
                 if numbers.contains(&next) && pile.bytes() < most_bytes {
                     let Some(letter) = store.sent(origin, &to)? else {
+                        disk.is_in_place()?;
                         lost.push(origin);
                         next = numbers.end;
                         continue;
