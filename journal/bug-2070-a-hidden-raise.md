@@ -1,0 +1,7 @@
+# Bug 2070: A cut of memory that was called off during a seal came back
+
+**Fixed.** The test of the fixes at 231d2201 found it.
+
+**The cause.** The seal had already raised those rules, so [the fix of 2045](bug-2045-a-limit-during-a-seal.md) saw no change in them.
+
+**The fix.** Such rules follow a raise of the allowance. **The test** is `a_waiting_cut_is_called_off_during_a_seal_only_by_the_registrar`. **The cost** is that the raise begins where the cut would have, even if it names a later block.
