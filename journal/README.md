@@ -752,7 +752,15 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2045](bug-2045-a-limit-during-a-seal.md) | A limit that was ordered during a seal was undone. | fixed |
 | [2046](bug-2046-an-upgrade-during-a-seal.md) | An owner could undo a cut of memory during a seal. | fixed |
 | [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
+| [2060](bug-2060-letters-that-come-back.md) | A read while the disk was away lost letters until a restart. | fixed |
+| [2063](bug-2063-an-empty-import.md) | Messages were called lost while the backup was not mounted. | fixed |
+| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | fixed |
+| [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
+| [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
+| [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
+| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **open** |
 | [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
+| [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
