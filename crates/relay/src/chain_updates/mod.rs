@@ -74,6 +74,12 @@ impl State {
         payer.map(|chain| chain.chain_updates_paid_ms)
     }
 
+    /// Whether a relay block may have room for this only before any other module is admitted.
+    pub(crate) fn fits_only_first(&self, validator_set: &ValidatorSet, entry: &Entry) -> bool {
+        matches!(entry, Entry::ChainUpdate(it) if self.vet_chain_update(validator_set, it).is_ok()
+            && self.admission_bytes(&it.body) > PART_BYTES as u64)
+    }
+
     /// The rules that a vetted chain update brings, but for those of an upload.
     fn new_rules(&self, chain_update: &ChainUpdate) -> Vec<Arc<Registered>> {
         let rules = match (chain_update, self.chain(chain_update.chain())) {

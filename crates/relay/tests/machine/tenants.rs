@@ -282,6 +282,20 @@ fn a_relay_block_admits_one_large_module() {
     chain_updates.into_iter().for_each(|chain_update| _ = net.step(&[chain_update]));
 }
 
+/// Bug 2080.
+#[test]
+fn small_upgrades_do_not_keep_a_large_module_out() {
+    let mut net = Net::new(4, 2);
+    let (mut pool, large) = (Pool::new(net.validator_set.clone()), padded(1, 200_000));
+    let last_order = upload(&mut net, 0, &large, 1);
+    pool.add(&net.state, 0, last_order);
+    for variant in 1..=8 {
+        pool.add(&net.state, 0, upgrade(&net, 1, rules(variant), 1));
+        lead(&mut net, &mut pool);
+    }
+    assert_eq!((of(&net, 0).rules_at(1).hash, of(&net, 1).sequence), (large.hash(), 7));
+}
+
 #[test]
 fn a_flood_of_orders_delays_no_block_and_every_chain_has_its_turn() {
     const OWNERS: usize = 80;
