@@ -59,6 +59,26 @@ def mailboxes_by_readyz(net: Net) -> bool:
     return len(kept) == 1 and kept_mail_cases.mailboxes(validator) == kept
 
 
+def mailbox_after_a_pause(net: Net) -> bool:
+    """A validator that slept through a bundle's life counts its mailbox as missing (P60; bug 2082).
+
+    With a shorter retention, repair keeps the count above 0 until the mailbox is there anyway."""
+    kept_mail_cases.begin(net, 336)
+    bank, sleeper = Chain(net, "bank", ""), net.v[3]
+    sleep(3)
+    sleeper.pause()
+    bundle = f"/v1/blocks/{bank.make(b'')['id']}/bundle"
+    until("it has expired", lambda: net.ask(net.v[0], bundle)["status"] == 410, 500)
+    sleeper.resume()
+
+    def lacks_nothing() -> bool:
+        tip = (net.ask(sleeper, "/v1/chains/bank?hint=true")["got"] or {}).get("final", {})
+        return tip.get("number") == 1 and net.ask(sleeper, "/v1/status")["got"]["validator"]["chunks_missing"] == 0
+
+    until("it knows the block, and says that it lacks nothing", lacks_nothing)
+    return len(kept_mail_cases.mailboxes(sleeper)) == 1
+
+
 def no_threads(net: Net) -> bool:
     """For 40 s no validator's host can start a thread. None ends, and all go on afterwards (bug 1664)."""
     begin(net)
@@ -215,6 +235,6 @@ def has_retired(validator: Server) -> bool:
 CASES = (
     cut_to_fit_a_plan,
     *(replaced_by_readyz, mailboxes_by_readyz, no_threads, no_threads_after_a_pause, no_threads_at_a_start),
-    *(no_threads_at_a_gateway, no_threads_at_a_paused_gateway),
+    *(mailbox_after_a_pause, no_threads_at_a_gateway, no_threads_at_a_paused_gateway),
     *(down_at_retirement, down_since_before_the_closing, down_for_two_epochs, walled_in),
 )

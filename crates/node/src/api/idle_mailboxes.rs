@@ -22,7 +22,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
@@ -86,11 +89,14 @@ pub struct IdleMailboxes {
     folder: Option<PathBuf>,
     /// `None` until this run has seen a current state.
     entries: Mutex<Option<BTreeMap<Digest, Entry>>>,
+    /// Beyond this relay time the entries are stale, as after a pause, and a tip may have any age.
+    fresh_until_ms: AtomicU64,
 }
 
 impl IdleMailboxes {
     pub fn new(data: Option<&std::path::Path>) -> Self {
-        Self { folder: data.map(|data| data.join(FOLDER)), entries: Mutex::default() }
+        let folder = data.map(|data| data.join(FOLDER));
+        Self { folder, entries: Mutex::default(), fresh_until_ms: u64::MAX.into() }
     }
 
     /// How many this disk should have, and may lack.
@@ -105,9 +111,11 @@ impl IdleMailboxes {
 
     fn count(&self, state: &RelayState, these: &[Standing]) -> u64 {
         let entries = self.entries.lock();
+        let is_stale = state.time_ms() > self.fresh_until_ms.load(Relaxed);
         let counts = |(root, tip): &(Digest, Tip)| match entries.as_ref().map(|all| all.get(root)) {
+            Some(Some(entry)) if entry.standing == Standing::Young => is_stale,
             Some(Some(entry)) => these.contains(&entry.standing),
-            Some(None) => tip.is_inherited,
+            Some(None) => tip.is_inherited || is_stale,
             None => self.folder.is_some(),
         };
         tips(state).into_iter().filter(counts).count() as u64
@@ -141,7 +149,12 @@ impl IdleMailboxes {
     }
 
     /// Gives the roots that are due, and whether some file may no longer be needed.
-    fn follow(&self, tips: &BTreeMap<Digest, Tip>, idle: Duration) -> (Vec<Digest>, bool) {
+    fn follow(
+        &self,
+        tips: &BTreeMap<Digest, Tip>,
+        time_ms: u64,
+        idle: Duration,
+    ) -> (Vec<Digest>, bool) {
         let mut entries = self.entries.lock();
         let is_first = entries.is_none();
         let mut has_spent = is_first;
@@ -155,6 +168,13 @@ impl IdleMailboxes {
                 false => (Standing::Young, idle),
             };
             entries.entry(*root).or_insert_with(|| Entry::new(standing, wait));
+        }
+        let until_ms = time_ms.saturating_add(idle.max(AFTER_A_START).as_millis() as u64);
+        if time_ms > self.fresh_until_ms.swap(until_ms, Relaxed) {
+            for entry in entries.values_mut().filter(|it| it.standing == Standing::Young) {
+                let missing = Entry::new(Standing::Missing, idle.min(AFTER_A_START));
+                *entry = Entry { is_owed: false, ..missing };
+            }
         }
         let due = entries.iter().filter(|(_, it)| it.due <= Instant::now());
         (due.map(|(root, _)| *root).collect(), has_spent)
@@ -308,7 +328,7 @@ pub async fn run(api: Weak<Api>) {
             if !tips.is_empty() {
                 api.idle_mailboxes.miss_removed(keeper.folder.clone()).await;
             }
-            let (due, has_spent) = api.idle_mailboxes.follow(&tips, keeper.idle);
+            let (due, has_spent) = api.idle_mailboxes.follow(&tips, state.time_ms(), keeper.idle);
             if !due.is_empty() {
                 let (peers, moves) =
                     (keeper.peers.clone(), state.locations().values().cloned().collect());
