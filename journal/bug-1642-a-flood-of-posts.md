@@ -19,7 +19,9 @@ An address that takes under a sixteenth of the rate now has a reserve of half a 
 On four real validators, one address asked for unknown blocks 1,300 times a second for 15 s. Another was refused 32 of 113 reads before, and none of 105 afterwards.
 The test is `a_flood_from_one_address_leaves_lookups_for_another`.
 
-**Connections.** Three limits were weighed, and none was built. To refuse them lets a stranger shut out the producers behind its proxy. To delay them brings bug 1591 back.
+**Connections.** Three limits were weighed, and none was kept. To refuse them lets a stranger shut out the producers behind its proxy. To delay them brings bug 1591 back.
 To count only those without a request is evaded by one request on each. `an_address_cannot_open_connections_at_any_rate` is expected to fail.
+[A later try](../experiments/doubts-and-outages/boot-clock-and-connections.patch) counted each connection as a post. Refusing those beyond the allowance met that test, but failed the test that no post is refused, and that of bug 1591.
+Delaying them passed those two, but still served every connection. We did not play bug 1591's flood against it.
 
 **What stays.** Opening connections is not limited, [nor are refusals](bug-1591-refusals-held-connections.md), and a proxy on the same machine must limit its own callers.

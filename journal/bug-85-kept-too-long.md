@@ -85,3 +85,11 @@ What is left has no fix: a time in which nearly all are switched off looks exact
 That argument needs nearly all to be off. If a third and one run on, one honest monotonic clock has seen the outage. [The try](../experiments/doubts-and-outages/tries.patch) lets so many move the relay chain's clock.
 `one_false_age_too_many_ends_no_day…` then failed, and passed without it. The liars and one runaway clock could end every day, where it now takes a quorum, so it was not kept.
 Its gain was not shown either: a simulated outage of half for 26 hours did not end in three minutes.
+
+## The kernel's clock
+
+The argument also needs the machines to restart, since the monotonic clock outlives a process. In [the try](../experiments/doubts-and-outages/boot-clock-and-connections.patch), a validator notes the boot's id and the uptime at which it first saw the relay chain's clock, and counts from there after a restart.
+
+Four real validators with a retention of 80 s were killed for 100 s, just after a block became final. Its bundle expired 109 s after their start in two runs, and 89 s after it without the patch.
+The likely reason is that a step covers only the votes that had lapsed before it, so the last blocks before a stop get a whole life after it. Older blocks should gain, which we did not measure.
+`start_ahead` and `jump_then_wipe` held, and `expiry_after_an_outage` still failed. It was not kept: it cannot help after a loss of power, and a mistake in it would delete data.

@@ -38,3 +38,10 @@ Such a doubt keeps a restarted validator [from being ready](bug-207-ready-is-not
 The relay chain already is one: two thirds store a block's certificate when they include it. So [the try](../experiments/doubts-and-outages/tries.patch) stops counting a block that is not included and that too few hold.
 Repair then said "done" without a saved block's chunk, in all four tests with a slow or paused holder that were run. It was not kept. No round of new signatures was built.
 A block is saved once two thirds have stored its chunk, whatever comes after. So any second round ends the doubt only by weakening that promise.
+
+## Two more ideas
+
+Both fail on paper, and neither was built.
+
+- **To take a disabled validator's silence for a denial.** It may be an honest holder by now (R9), and nobody is disabled for withholding.
+- **To ask whether the new disk itself had signed.** Only the backers know. One that says no may lie, and the other may be the silent one.
