@@ -760,12 +760,15 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
 | [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **open** |
 | [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
+| [2080](bug-2080-a-large-module-kept-out.md) | One owner's small upgrades kept another's large module out. | fixed |
 | [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
+| [2082](bug-2082-a-mailbox-after-a-pause.md) | After a long pause, a missing mailbox was not counted. | fixed |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
 | [2121](bug-2121-line-rewritten-in-place.md) | A start could destroy the ids of a queue's lost blocks. | fixed |
 | [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
+| [2140](bug-2140-two-stalls-at-a-change.md) | Two tests stalled around a change of validators. | **fixed in part** |
 | [2141](bug-2141-one-benchmark.md) | One disturbed benchmark scaled down a second of runs. | fixed |
 | [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |
 | [2160](bug-2160-scaled-runs-draw-anew.md) | The test of scaled bundles compared two different draws. | fixed |
