@@ -4,7 +4,7 @@
 
 **The cause.** The order that takes the fuel raises the allowance's memory to that of the present rules. It stayed there, so the owner could upgrade to it for good.
 
-**The fix.** The seal lowers the allowance again at once, by an order that touches no block. `unseal` raises it for its own orders. For an upgrade between the seal's two orders, the new genesis caps the memory, and suspends a chain whose module then does not fit.
+**The fix.** The seal lowers the allowance again at once, by an order that touches no block. `unseal` raises it for its own orders. For an upgrade between the seal's two orders, the new genesis caps the last rules' memory, and suspends a chain whose module then does not fit. The first try capped all new rules, which brought a later cut forward.
 
 **The test** is `limits_and_suspensions_that_are_ordered_during_a_seal_stand`. No test has an upgrade between the two orders. **The cost** is one more order each way, for a chain with a waiting cut of memory.
 

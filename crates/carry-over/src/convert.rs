@@ -28,19 +28,18 @@ pub fn chain(
     proof: Option<Proof>,
 ) -> anyhow::Result<InheritedChain> {
     let allowed = former.allowance.limits;
-    // A seal may have raised the memory for a moment, unless its release founds version 2.
-    let most_memory = if version > 2 { allowed.memory_bytes } else { u64::MAX };
-    let refuelled = |sealed: old::Limits| old::Limits {
-        fuel: allowed.fuel,
-        memory_bytes: sealed.memory_bytes.min(most_memory),
-        ..sealed
-    };
+    let refuelled = |sealed| old::Limits { fuel: allowed.fuel, ..sealed };
     let reachable = sealed.schedule().filter(|(from, _)| *from < old::NEVER);
     let rules = reachable.map(|(from, (hash, sealed))| {
         let module = snapshot.modules.get(&hash).context("the snapshot lacks a module")?.clone();
         let limits = limits(former.limits_of(from, hash).unwrap_or(refuelled(sealed)));
         Ok((from, Rules { module, limits }))
     });
+    let mut rules: Vec<_> = rules.collect::<anyhow::Result<_>>()?;
+    // A seal may have raised the memory for a moment, unless its release founds version 2.
+    if let Some((_, last)) = rules.last_mut().filter(|_| version > 2) {
+        last.limits.memory_bytes = last.limits.memory_bytes.min(allowed.memory_bytes);
+    }
     let upload = sealed.upload.iter().flat_map(|&(module, module_bytes, ref parts)| {
         let placed = (0..).step_by(OLD_PART_BYTES).zip(parts.iter().cloned());
         placed.map(move |(offset, bytes)| Part { module, module_bytes, offset, bytes })
@@ -69,7 +68,7 @@ pub fn chain(
         suspended: former.suspended,
         tip: Tip { number, id, head },
         proof,
-        rules: rules.collect::<anyhow::Result<_>>()?,
+        rules,
         upload: upload.collect(),
         invalid: sealed.invalid.clone(),
     })

@@ -125,6 +125,9 @@ fn limits_and_suspensions_that_are_ordered_during_a_seal_stand() {
     assert!(by_owner("upgrade idle heavy.wat").is_err());
     order(site, "suspend barred");
     by_owner("limits barred --burst 3").unwrap();
+    by_owner("upgrade barred heavy.wat --from 1").unwrap();
+    by_owner("upgrade barred rules.wat --from 10").unwrap();
+    by_owner("limits barred --memory 8388608").unwrap();
     use_free_ports(site);
     assert!(
         site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}")).contains("\nbarred ")
@@ -141,6 +144,8 @@ fn limits_and_suspensions_that_are_ordered_during_a_seal_stand() {
     );
     let memory = idle.rules.iter().map(|(from, it)| (*from, it.limits.memory_bytes >> 20));
     assert_eq!(Vec::from_iter(memory), [(1, 64), (17, 8)]);
+    let memory = barred.rules.iter().map(|(from, it)| (*from, it.limits.memory_bytes >> 20));
+    assert_eq!(Vec::from_iter(memory), [(1, 64), (10, 64), (17, 8)]);
     assert_eq!([barred.suspended, idle.suspended], [true, false]);
 }
 
@@ -187,6 +192,27 @@ fn a_cut_is_brought_forward_during_a_seal() {
     site.run(&format!("new change unseal {REGISTRAR} change"));
     assert_eq!(limit_at(site, "idle", 1, "memory_bytes"), 8 << 20);
     assert!(limit_at(site, "busy", 1, "bundle_bytes") == 1000, "the cut waits again");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the raise ends at the old memory")] // Open bug 2070.
+fn a_waiting_cut_becomes_a_raise_during_a_seal() {
+    let site = &Site::new();
+    let _old = start_network(site, "--validators 4", &[]);
+    register(site);
+    order(site, "limits idle --memory 8388608");
+    site.run(&format!("new change seal {REGISTRAR} change"));
+    // The old command reports that some blocks keep less.
+    _ = site.attempt(&format!(
+        "old chain limits idle --memory 134217728 {OLD} --key old/registrar.key"
+    ));
+    site.run(&format!("new change unseal {REGISTRAR} change"));
+    assert_eq!(chain(site, "idle")["allowance"]["limits"]["memory_bytes"], 128 << 20);
+    assert!(
+        limit_at(site, "idle", 100, "memory_bytes") == 128 << 20,
+        "the raise ends at the old memory"
+    );
 }
 
 fn expect_final(site: &Site, gateway: &str, blocks: &[String]) {
