@@ -754,7 +754,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
 | [2060](bug-2060-letters-that-come-back.md) | A read while the disk was away lost letters until a restart. | fixed |
 | [2063](bug-2063-an-empty-import.md) | Messages were called lost while the backup was not mounted. | fixed |
-| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | fixed |
+| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | **fixed in part** |
 | [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
 | [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
 | [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
