@@ -4,4 +4,4 @@
 
 **The cause.** The fix of 1821 answered the repeat of any own block with its twin, although a restart forgets [what was asked for](bug-1587-another-envelope.md).
 
-**The fix.** That path is gone. Such a post gets `wrong-mail`, which costs one more request. The case `twins_with_other_messages` demands it of a bundle whose `take` was named. [A restart now remembers that.](bug-1856-a-forgotten-wish.md)
+**The fix.** That path is gone. Such a post gets `wrong-mail`, which costs one more request. The case `twins_with_other_messages` demands it.

@@ -93,8 +93,8 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     """A standby makes four of five queued bodies final. The first gateway then says of none that it has lost."""
     first, standby = shop.gateway, standby_of(net, "shop", "--senders", "bank")
     old, bodies, bundles = [shop.make(bytes(4))["id"]], [b"\0\0\0\0pay %d" % number for number in range(5)], []
-    for body, take in zip(bodies, ["&take=", "", "&take=", "", ""], strict=True):
-        bundles.append(shop.insist(f"/prepare?parent={old[-1]}{take}", body).body)
+    for body in bodies:
+        bundles.append(shop.insist(f"/prepare?parent={old[-1]}", body).body)
         old.append(shop.insist(f"/blocks?parent={old[-1]}", bundles[-1]).json()["id"])
     each(Server.kill, [first, *net.v])
     bring_back(net.v)
@@ -112,7 +112,7 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     print("the old ids are called", stages := [it["stage"] for it in said])
     assert stages == ["final"] * 5 + ["dropped"] and [it["id"] for it in said[:5]] == new
     for at in range(4):
-        if bundles[at] == bodies[at] or at % 2:  # Bug 1856.
+        if bundles[at] == bodies[at]:
             assert shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == new[at + 1]
         else:
             shop.insist(f"/blocks?parent={old[at]}", bundles[at], 409, "wrong-mail")  # Bug 1881.

@@ -366,8 +366,36 @@ def outbox_past_a_stranded_message(net: Net) -> bool:
     return PAYMENTS[2] in letter and PAYMENTS[0] not in letter
 
 
+def unread_proof_of_a_letter(net: Net) -> bool:
+    """Messages whose proof needs a file that cannot be read are not passed over (P304; bug 2062)."""
+    begin(net, 10)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    blocks = [bank.make(paying(*numbers)) for numbers in ([0, 0], [1], [2])]
+    outlast(net, blocks[-1])
+    bank.gateway.lose("mail/out/2")
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 4], 2)
+    sleep(12)
+    bring_back([bank.gateway])
+    assert PAYMENTS[0] in bank.insist("/outbox/shop?after=0").body
+    file, sound, spare = bank.gateway.data / "mail/out/3", bank.gateway.home / "sound", bank.gateway.home / "spare"
+    shutil.copy(file, sound)
+
+    def flicker() -> None:
+        for target in [bank.gateway.home, sound] * 400:  # To read a folder fails.
+            spare.symlink_to(target)
+            spare.rename(file)
+            sleep(0.01)
+
+    trouble, answers = net.thread(flicker), set()
+    while trouble.is_alive():
+        got = bank.call("/outbox/shop?after=0")
+        answers.add((got.status, PAYMENTS[0] in got.body))
+    print("the statuses, and whether each had the first message:", answers)
+    return (503, False) in answers and answers <= {(200, True), (503, False)}
+
+
 CASES = (
-    *(current_inbox, unfetched_partner, outbox_past_a_stranded_message),
+    *(current_inbox, unfetched_partner, outbox_past_a_stranded_message, unread_proof_of_a_letter),
     *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
     *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
     *(vanished_mail, archived_mail, imported_mailbox, longer_letter, overlapping_letters),

@@ -108,7 +108,7 @@ def count_after_a_restart(net: Net) -> bool:
     return bool(shop.insist(f"/inbox?parent={parent}").json()["peers"]["bank"]["waiting"] == 1)
 
 
-def outbox_before_the_queue(net: Net) -> bool:
+def outbox_before_the_queue(net: Net, paused: int = 0) -> bool:
     """Just after a start, the outbox passes over no message of a queued block whose proof is gone (P113; bug 2043)."""
     begin(net, 10)
     bank, _ = Chain(net, "bank", "", "--burst", 1, every_ms=3_600_000), Chain(net, "shop", "")
@@ -119,17 +119,25 @@ def outbox_before_the_queue(net: Net) -> bool:
     speed_up(net)
     bank.insist("/final/20?wait_ms=60000")
     wait_until_gone(net, "/v1/chains/bank/final/19")
+    each(Server.pause, net.v[:paused])
     for _start in range(3):
         gateway.wipe()
         shutil.copytree(gateway.home / "copy", gateway.data)
         gateway.start()
         while gateway.process and net.ask(gateway, "/readyz")["status"] != 200:
             sleep(0.01)
+        asked = net.now()
         assert PAYMENTS[1] in bank.insist("/outbox/shop?after=10").body
+        assert net.now() < asked + 60
     return True
+
+
+def outbox_beside_a_paused_validator(net: Net) -> bool:
+    """The same, and the search for expired letters does not wait for a silent validator (bug 2048)."""
+    return outbox_before_the_queue(net, paused=1)
 
 
 CASES = (
     *(stored_behind_a_rival, queued_behind_a_rival, letter_of_a_twin, repeat_in_the_dark),
-    *(count_after_a_restart, outbox_before_the_queue),
+    *(count_after_a_restart, outbox_before_the_queue, outbox_beside_a_paused_validator),
 )

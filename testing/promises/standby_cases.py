@@ -140,42 +140,38 @@ def final_under_its_first_id(net: Net) -> bool:
     return stage(net, first, block) == "final"
 
 
-def second_envelopes(net: Net) -> tuple[Chain, str, list[bytes]]:
-    """A body is final with one message. It was also prepared freely, with none, and with two for one of two callers."""
+def second_envelope(net: Net) -> tuple[Chain, str, bytes]:
+    """Gives a query with a time, and the bundle for it, which takes both messages that wait."""
     begin(net, 86400)
     bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
     bank.make(sending([("shop", b"pay 0"), ("shop", b"pay 1")]))
     until("both are ready", lambda: shop.peer("bank").get("ready") == 2)
-    time_ms = shop.insist("/inbox").json()["time_ms"]
-    queries = "", "&take=", f"&time_ms={time_ms}&take=bank:2", f"&time_ms={time_ms}"
-    until("time has passed", lambda: shop.insist("/inbox").json()["time_ms"] > time_ms)
-    bundles = [shop.insist(f"/prepare?parent={ZERO}{query}", b"").body for query in queries]
-    assert bundles[2] == bundles[3]
-    return shop, shop.make(b"", f"time_ms={time_ms}&take=bank:1")["id"], bundles[:3]
+    query = f"parent={ZERO}&time_ms={shop.insist('/inbox').json()['time_ms']}"
+    return shop, query, shop.insist(f"/prepare?{query}", b"").body
 
 
 def second_envelope_after_a_restart(net: Net) -> bool:
-    """A restart does not forget what was asked of a bundle, and damage invents nothing (P114; bug 1856)."""
-    shop, block, (free, *chosen) = second_envelopes(net)
-    for is_damaged in (False, True):
-        shop.gateway.kill()
-        if is_damaged:
-            shop.gateway.damage("flip", "wishes", flips=2)
-        bring_back([shop.gateway])
-        for bundle in chosen:
-            shop.insist(f"/blocks?parent={ZERO}", bundle, 409, "wrong-mail")
-        assert is_damaged or shop.insist(f"/blocks?parent={ZERO}", free).json()["id"] == block
-    return True
-
-
-def second_envelope_at_a_standby(net: Net) -> bool:
-    """The same at a gateway that has not prepared it (bug 1856)."""
-    shop, block, (free, *_) = second_envelopes(net)
-    shop.gateway = standby_of(net, "shop")
+    """A bundle whose messages were left to the gateway stands for the final one after a restart too (bug 1856)."""
+    shop, query, bundle = second_envelope(net)
+    block = shop.make(b"", f"{query}&take=bank:1")["id"]
+    assert shop.insist(f"/blocks?parent={ZERO}", bundle).json()["id"] == block
+    shop.gateway.kill()
+    bring_back([shop.gateway])
     assert queue(shop, ZERO, b"") == block
-    answer = shop.call(f"/blocks?parent={ZERO}", free).json()
+    answer = shop.call(f"/blocks?parent={ZERO}", bundle).json()
     assert answer.get("id") == block or answer["code"] == "wrong-mail"
     return "code" not in answer
+
+
+def wish_after_a_backup(net: Net) -> bool:
+    """An old disk gives no 200 to a bundle whose `take` was named after the copy (P303; bug 2061)."""
+    shop, query, bundle = second_envelope(net)
+    shop.gateway.copy_disk()
+    assert shop.insist(f"/prepare?{query}&take=bank:2", b"").body == bundle
+    shop.make(b"", f"{query}&take=bank:1")
+    shop.gateway.roll_back()
+    bring_back([shop.gateway])
+    return bool(shop.insist(f"/blocks?parent={ZERO}", bundle, 409, "wrong-mail"))
 
 
 def debt_before_a_start(net: Net) -> bool:
@@ -214,5 +210,5 @@ def lost_line_old_silence(net: Net) -> bool:
 CASES = (
     *(past_a_deadline, two_takes_at_once, undecided_parent, new_chain_old_silence),
     *(rival_like_an_envelope, archived_under_its_first_id, final_under_its_first_id),
-    *(second_envelope_after_a_restart, second_envelope_at_a_standby, debt_before_a_start, lost_line_old_silence),
+    *(second_envelope_after_a_restart, wish_after_a_backup, debt_before_a_start, lost_line_old_silence),
 )

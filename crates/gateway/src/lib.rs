@@ -187,7 +187,6 @@ async fn run(client: Client, config: Config, door: Door) -> Result<(), Error> {
     let gateway = open(client, chain, key, folders, None).await?;
     gateway.disk.archive.iter().for_each(|it| it.note_in(&data));
     gateway.open_office(&data, senders, import.has_left_out).await?;
-    gateway.wishes.recall(&data).await;
     let resumed = gateway.ledger.borrow().alive.len();
     tracing::info!(chain = %gateway.chain, %address, resumed, "the gateway is listening");
     tokio::select! {

@@ -3,118 +3,38 @@
 //! A body that is prepared twice can get two envelopes. The second bundle stands for the first only if
 //! they differ in nothing but what its poster left to the gateway. Any other is to be prepared again,
 //! which gives the first. So a wish that is forgotten costs a request, and no wrong answer.
-//!
-//! The file `wishes` is a ring with one sealed slot for each bundle, so damage forgets all that was
-//! asked of a bundle, or nothing.
 
-use crate::{
-    Gateway,
-    disk::{at, sealed, unsealed},
-    ledger::disk_fails,
-};
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use lattice_client::blocking;
 use lattice_http::{Code, Problem};
 use lattice_mail::{Mailbox, Opened};
-use lattice_protocol::{Digest, Header, Mail, decode, encode};
+use lattice_protocol::{Digest, Header, Mail};
 use parking_lot::Mutex;
-use std::{
-    fs::{self, File},
-    io::{self, Seek, SeekFrom, Write},
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 const REMEMBERED: usize = 1024;
 
-/// What a caller has chosen itself.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+/// What the caller has chosen itself.
+#[derive(Clone, Copy)]
 pub(super) struct Wish {
     pub time: bool,
     pub take: bool,
 }
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Slot {
-    /// The lowest makes room.
-    serial: u64,
-    bundle: [u8; 32],
-    /// Of all who were given it.
-    wish: Wish,
-}
-
-impl Slot {
-    fn write(&self, path: &Path, place: usize) -> io::Result<()> {
-        let (bytes, is_new) = (sealed(&encode(self)), !path.exists());
-        if is_new {
-            lattice_files::replace(path, &[], lattice_files::PRIVATE)?;
-        }
-        let mut file = File::options().write(true).open(path)?;
-        file.seek(SeekFrom::Start((place * bytes.len()) as u64))?;
-        file.write_all(&bytes)?;
-        file.sync_data()
-    }
-}
-
 #[derive(Clone, Default)]
-pub(super) struct Wishes {
-    slots: Arc<Mutex<Vec<Slot>>>,
-    /// Held while a slot is written.
-    file: Arc<tokio::sync::Mutex<PathBuf>>,
-}
-
-impl Gateway {
-    /// Fails only if the disk may be left with a weaker wish for this bundle.
-    pub(super) async fn note_wish(&self, bundle: Bytes, wish: Wish) -> Result<(), Problem> {
-        let (wishes, disk) = (self.wishes.clone(), self.disk.clone());
-        let path = wishes.file.clone().lock_owned().await;
-        blocking(move || {
-            let (place, slot, was_known) = wishes.note(&bundle, wish);
-            let written =
-                disk.is_in_place().and_then(|()| slot.write(&path, place).map_err(at(&path)));
-            let Err(error) = written else { return Ok(()) };
-            tracing::warn!(%error, "what was asked of a bundle cannot be written");
-            if was_known && (wish.time || wish.take) { Err(disk_fails()) } else { Ok(()) }
-        })
-        .await
-    }
-}
+pub(super) struct Wishes(Arc<Mutex<VecDeque<(blake3::Hash, Wish)>>>);
 
 impl Wishes {
-    /// Call it before the gateway serves.
-    pub async fn recall(&self, data: &Path) {
-        let path = data.join("wishes");
-        self.file.lock().await.clone_from(&path);
-        let file = blocking(move || fs::read(path).unwrap_or_default()).await;
-        let read = |slot| unsealed(slot).and_then(|it| decode(it).ok()).unwrap_or_default();
-        let mut slots =
-            Vec::from_iter(file.chunks(sealed(&encode(&Slot::default())).len()).map(read));
-        slots.resize(REMEMBERED, Slot::default());
-        *self.slots.lock() = slots;
+    pub fn note(&self, bundle: &Bytes, wish: Wish) {
+        let (hash, mut all) = (blake3::hash(bundle), self.0.lock());
+        all.push_front((hash, wish));
+        all.truncate(REMEMBERED);
     }
 
-    /// Gives the bundle's place and slot, and whether it had one.
-    fn note(&self, bundle: &Bytes, Wish { time, take }: Wish) -> (usize, Slot, bool) {
-        let (bundle, mut slots) = (*blake3::hash(bundle).as_bytes(), self.slots.lock());
-        let known = slots.iter().position(|it| it.bundle == bundle);
-        let oldest = || (0..slots.len()).min_by_key(|at| slots[*at].serial);
-        let place = known.or_else(oldest).expect("they were recalled");
-        let earlier = known.map(|at| slots[at].wish).unwrap_or_default();
-        let wish = Wish { time: time || earlier.time, take: take || earlier.take };
-        let serial = slots.iter().map(|it| it.serial).fold(0, u64::max) + 1;
-        slots[place] = Slot { serial, bundle, wish };
-        (place, slots[place], known.is_some())
-    }
-
-    /// What was asked of `bundle`. `None` if that is not known here.
+    /// What was asked of `bundle`, by each who was given it. `None` if that is not known here.
     pub fn of(&self, bundle: &Bytes) -> Option<Asked> {
         let Opened { body, mailbox, .. } = Opened::new(bundle).ok()?;
         let hash = blake3::hash(bundle);
-        // A failed write can leave it a second slot.
-        let wishes = Vec::from_iter(
-            self.slots.lock().iter().filter(|it| hash == it.bundle).map(|it| it.wish),
-        );
+        let wishes = Vec::from_iter(self.0.lock().iter().filter(|it| it.0 == hash).map(|it| it.1));
         (!wishes.is_empty()).then(|| Asked { wishes, body: Mail::hash_of(&body), mailbox })
     }
 
@@ -151,18 +71,4 @@ pub(super) fn has_another_envelope(taken: &Header) -> Problem {
         taken.id(),
         taken.parent
     ))
-}
-
-#[cfg(test)]
-#[tokio::test]
-async fn the_oldest_wishes_make_room_also_after_a_restart() {
-    let (data, wishes) = (tempfile::tempdir().unwrap(), Wishes::default());
-    let note = |number: usize| wishes.note(&number.to_string().into(), Wish::default());
-    wishes.recall(data.path()).await;
-    for (place, slot, _) in (0..REMEMBERED + 2).map(note) {
-        slot.write(&data.path().join("wishes"), place).unwrap();
-    }
-    wishes.recall(data.path()).await;
-    let found = [2, REMEMBERED + 1, 0].map(note).map(|(place, _, was_known)| (place, was_known));
-    assert_eq!(found, [(2, true), (1, true), (3, false)]);
 }

@@ -169,7 +169,13 @@ impl Client {
         let path = &format!("/v1/blocks/{}/letters/{to}?hint=true", proof.ruling.block);
         let ask = |at| async move {
             let limit = header.bundle_bytes as usize + PROOF_BYTES;
-            let bytes = self.get_bytes(at, path, limit, self.0.config.transfer_time).await?;
+            let bytes = match self.get_bytes(at, path, limit, self.0.config.transfer_time).await {
+                // The other witnesses may be silent. The search for the bundle confirms a denial.
+                Err(denial) if matches!(denial.code(), Some(Code::Expired | Code::NoRecord)) => {
+                    return Ok(None);
+                }
+                bytes => bytes?,
+            };
             let (finality, to) = (Finality::of_block(proof.clone()), to.clone());
             let validator_set = self.validator_set().clone();
             let verify = move || {

@@ -11,7 +11,11 @@ use std::ops::Range;
 /// What the sender's own gateway has kept, and validators may not have any more.
 pub trait Shelf: Sync {
     fn source(&self, finality: Finality) -> Option<Source>;
-    fn letter_with(&self, message: u64) -> impl Future<Output = Option<Letter>> + Send;
+    /// An error means that it may have one.
+    fn letter_with(
+        &self,
+        message: u64,
+    ) -> impl Future<Output = Result<Option<Letter>, Error>> + Send;
 }
 
 impl Shelf for () {
@@ -19,8 +23,8 @@ impl Shelf for () {
         None
     }
 
-    async fn letter_with(&self, _: u64) -> Option<Letter> {
-        None
+    async fn letter_with(&self, _: u64) -> Result<Option<Letter>, Error> {
+        Ok(None)
     }
 }
 
@@ -132,9 +136,12 @@ impl Client {
                 Err(Lacks(message)) => message,
             };
             let held = pile.letters().find(|letter| letter.numbers().contains(&message));
-            let letter = match held.cloned().or(shelf.letter_with(message).await) {
-                Some(letter) => Some(letter),
-                None => self.letter_with(tip, to, message).await?,
+            let letter = match (held.cloned(), shelf.letter_with(message).await) {
+                (Some(letter), _) | (_, Ok(Some(letter))) => Some(letter),
+                (None, unshelved) => self
+                    .letter_with(tip, to, message)
+                    .await?
+                    .map_or(unshelved, |it| Ok(Some(it)))?,
             };
             known.push(
                 letter

@@ -45,8 +45,8 @@ impl Shelf for Outbox<'_> {
         held.mailbox.source(self.1, finality).filter(|_| is_its_block)
     }
 
-    async fn letter_with(&self, message: u64) -> Option<Letter> {
-        self.kept(message, 1).await.ok()?.filter(|letter| letter.numbers().contains(&message))
+    async fn letter_with(&self, message: u64) -> Result<Option<Letter>, lattice_client::Error> {
+        Ok(self.kept(message, 1).await?.filter(|letter| letter.numbers().contains(&message)))
     }
 }
 

@@ -249,7 +249,7 @@ impl Gateway {
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
-        self.note_wish(bundle.clone(), wish).await?;
+        self.wishes.note(&bundle, wish);
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
         self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)
