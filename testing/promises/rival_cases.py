@@ -38,6 +38,18 @@ def stored_behind_a_rival(net: Net) -> bool:
     return until("one has lost", lambda: sorted(bank.call(path, it).status for it in bundles) == [200, 409], 20)
 
 
+def stored_on_the_parents_twin(net: Net) -> bool:
+    """The same for a body that is stored on the parent's twin (bug 2064)."""
+    bank, gateways, base = two_gateways(net)
+    bundle, parents = bank.insist(f"/prepare?parent={base}", b"parent").body, []
+    for cpu_ms, bank.gateway in enumerate(gateways, 100):
+        parents.append(bank.insist(f"/blocks?parent={base}&cpu_ms={cpu_ms}", bundle).json()["id"])
+        child = bank.insist(f"/prepare?parent={parents[-1]}", b"pay %d" % cpu_ms).body
+        block = bank.insist(f"/blocks?parent={parents[-1]}&cpu_ms=100", child).json()["id"]
+        assert net.until_stored(bank.gateway, block)
+    return bank.call(f"/prepare?parent={parents[1]}", b"pay 100").status == 503
+
+
 def queued_behind_a_rival(net: Net) -> bool:
     """The same for a body that has not left another gateway (bug 2020)."""
     bank, (first, standby), parent = two_gateways(net, net.module(1))
@@ -138,6 +150,6 @@ def outbox_beside_a_paused_validator(net: Net) -> bool:
 
 
 CASES = (
-    *(stored_behind_a_rival, queued_behind_a_rival, letter_of_a_twin, repeat_in_the_dark),
+    *(stored_behind_a_rival, stored_on_the_parents_twin, queued_behind_a_rival, letter_of_a_twin, repeat_in_the_dark),
     *(count_after_a_restart, outbox_before_the_queue, outbox_beside_a_paused_validator),
 )

@@ -203,7 +203,9 @@ impl Gateway {
         let same = self.held_with_body(&terms, (parent, child.number), bundle).await?;
         let ledger = self.ledger.borrow();
         let may_win = |id| id != child.id && ledger.is_foreign(id) && !ledger.flawed.contains(&id);
-        if same.iter().any(|it| it.body.parent == parent && may_win(it.body.id())) {
+        // Until the parent is included, another may be its twin.
+        let is_open = child.number > terms.included.number + 1;
+        if same.iter().any(|it| (is_open || it.body.parent == parent) && may_win(it.body.id())) {
             return Err(doubt("validators hold this body, and its rival is not included", parent));
         }
         Ok(())
