@@ -684,7 +684,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1853](bug-1853-stored-behind-a-twin.md) | A standby refused the second of two stored blocks. | fixed |
 | [1854](bug-1854-two-takes-at-once.md) | A waiting post got 200 for a twin that took other messages. | fixed |
 | [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
-| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **fixed in part** |
+| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **open** |
 | [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | fixed |
 | [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | fixed |
 | [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
@@ -752,8 +752,12 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2045](bug-2045-a-limit-during-a-seal.md) | A limit that was ordered during a seal was undone. | fixed |
 | [2046](bug-2046-an-upgrade-during-a-seal.md) | An owner could undo a cut of memory during a seal. | fixed |
 | [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
+| [2048](bug-2048-a-silent-witness-of-a-letter.md) | One paused validator held the outbox up for 90 s. | fixed |
 | [2060](bug-2060-letters-that-come-back.md) | A read while the disk was away lost letters until a restart. | fixed |
+| [2061](bug-2061-an-old-wish.md) | On a backup, a post got 200 for a block with another `take`. | fixed |
+| [2062](bug-2062-a-failed-read-strands-messages.md) | One failed read made the outbox pass over sound messages. | fixed |
 | [2063](bug-2063-an-empty-import.md) | Messages were called lost while the backup was not mounted. | fixed |
+| [2064](bug-2064-stored-on-the-parents-twin.md) | A body that was stored on its parent's twin still got `wrong-parent`. | fixed |
 | [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | **fixed in part** |
 | [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
 | [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
