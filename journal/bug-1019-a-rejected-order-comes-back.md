@@ -22,7 +22,7 @@ A registration has no such number. From [version 3](switching-on-a-rule.md) on, 
 | A rejected order goes on the relay chain, and uses up its number | It may fit by then, so the 422 would still be no evidence. Programs that use the number again would break. |
 | Refuse a registration without a last height | It breaks every program that signs its own, which could still name the highest. |
 
-**What is left** is a registration that was signed without a last height.
+**What is left** is a registration that was signed without a last height. Its holder can give it to any leader, so no client or gateway can end it. Only a new rule could, and none was tried.
 
 **The tests.** The cases `rejected_order` and `overtaken_order` failed before. `a_rejected_registration_ends_at_its_last_height` tests the rule. `a_signed_registration_that_was_rejected_ends_with_the_registrars_next_order` shows the rest, and is expected to fail.
 

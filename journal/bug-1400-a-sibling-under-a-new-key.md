@@ -18,6 +18,9 @@ The gateway cannot cure this alone: its backup looks like an intact disk, which 
 **What is left.** Holders keep no new signature if the backers lie.
 `a_backup_signs_no_sibling_of_a_block_whose_new_signature_liars_have_withheld` is expected to fail. Only an availability vote that names the signer would hold against liars, and that changes the protocol.
 
+**A try that failed.** At its start, the gateway signed and took up any listed block that it had itself dropped, since that is no thief's. The expected failure then passed.
+But a plain restart then took back a parent that it had called free, and `a_dropped_block_does_not_hold_its_gateway_up` failed. That needs no liar, so this was not kept.
+
 ## What has no fix
 
 - A block that got 200 and had not left the machine has no trace but the lost disk.

@@ -17,3 +17,6 @@ The kept messages within that subtree stay stranded. They are all that wait if t
 | Let the old epoch's proof count | Retired keys could then forge messages. |
 | Have validators keep every message's hash | Any sender could grow that without bound. |
 | Keep the hashes until the receiver has taken them | It needs a payer and a new format. It has not been tried. |
+| Prove the kept letter's block as an ancestor of the sender's tip | A letter's proof has no such kind, so validators would need a new rule. The headers between expire too. It was not built. |
+
+No gateway can do more by itself, since nobody has the hash that the present rules demand. [The outbox passes over stranded messages](bug-2100-the-outbox-and-stranded-messages.md), so they hide no later ones.

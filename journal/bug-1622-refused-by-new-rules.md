@@ -12,3 +12,6 @@ To answer 500 or 410 whenever outgoing rules cover the number would not do. They
 `a_body_in_another_gateways_queue_is_not_refused` is expected to fail.
 
 **The cost.** Such a refusal takes a list from a quorum, and is 503 if none comes within 5 s.
+
+**A try that failed.** The gateway gave 410 `dropped` only to a body that the outgoing rules accept, so a truly invalid one kept its 422. The expected failure then passed.
+But a body that nobody had ever posted got that 410 too, where `a_body_that_is_stored_on_its_parents_twin_is_not_refused` demands 413. The manual has a team post a dropped block again, so it would do that for ever. This was not kept.

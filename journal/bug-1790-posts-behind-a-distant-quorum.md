@@ -8,4 +8,6 @@ That figure is too high, since this producer asks for no proof while it has bloc
 **Why the fix stays.** Without it a gateway signs siblings of final blocks, which is a wrong answer. We considered skipping the look when the parent is the gateway's own newest block.
 But a second gateway can have made that parent's twin and another child final meanwhile, which is bug 1020 again. Only a quorum can say that it has not.
 
+**A try that failed** skipped the look while the gateway had a block queued. `posts_in_a_row_need_fewer_rounds_than_there_are_posts` then passed, and both tests of bug 1020 failed.
+
 **The test** is `sluggish`, which is expected to fail. `sluggish_without_looks` plays the same faults with `current=false`.

@@ -6,4 +6,4 @@
 
 **The fix.** It asks only about children of the included tip, which costs nothing.
 
-**The test** is the case `lost_line_old_silence`.
+**The test** is the case `lost_line_old_silence`, which fails with the fix taken out.

@@ -6,4 +6,4 @@
 
 **The fix.** It also looks below, which can delay that end by 2 s.
 
-**The test** is `a_losers_children_are_orphans_although_the_winning_line_has_their_bodies`.
+**The test** is `a_losers_children_are_orphans_although_the_winning_line_has_their_bodies`, which fails with the fix taken out.
