@@ -151,7 +151,24 @@ def bundle_of_an_unfinished_restore(net: Net) -> bool:
     return bool(bank.call(f"/v1/blocks/{block['id']}/bundle").status == 503)
 
 
+def status_behind_a_damaged_proof(net: Net) -> bool:
+    """Nor is a block whose proof is damaged there, and which its child's proof implies (bug 2074)."""
+    begin(net, 10)
+    gateway = (bank := with_an_inner_archive(net, "bank")).gateway
+    blocks = [bank.make(b"note %d" % number) for number in range(5)]
+    wait_until_gone(net, "/v1/chains/bank/final/4")
+    gateway.copy_disk()
+    gateway.wipe()
+    shutil.copytree(gateway.home / "copy", gateway.data / "import")
+    flip(50)(gateway.data / "import/archive/final/0/3.json")
+    gateway.start()
+    while not (answer := bank.call(f"/v1/blocks/{blocks[2]['id']}")).settles():
+        assert gateway.process and net.now() < 300
+    return bool(answer.status == 200)
+
+
 CASES = (
+    status_behind_a_damaged_proof,
     *(one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name),
     *(letters_that_come_back, read_of_an_absent_archive, bundle_of_an_unfinished_restore),
 )

@@ -6,7 +6,6 @@
 
 use super::{
     DiskError, Error, Gateway,
-    archive::or_network,
     disk::name_of,
     founding, leftovers,
     recover::earlier::mark_of,
@@ -243,7 +242,7 @@ impl Reads for Newest {
             let (id, as_final) =
                 (it.present_id(id).await, |it| BlockStatus::new(&it, Stage::Final));
             let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
-            let status = or_network(kept, it.block(id, until, wait, hint)).await?;
+            let status = it.or_told(kept, it.block(id, until, wait, hint)).await?;
             Ok::<_, Problem>(
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
             )
@@ -254,7 +253,7 @@ impl Reads for Newest {
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.present_id(id).await;
-            or_network(it.kept_bundle(id).await, it.bundle(id, caller)).await
+            it.or_told(it.kept_bundle(id).await, it.bundle(id, caller)).await
         };
         self.0.across(read).await
     }
@@ -262,7 +261,7 @@ impl Reads for Newest {
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.present_id(id).await;
-            or_network(it.kept_proof(id).await, it.ruling(id, wait)).await
+            it.or_told(it.kept_proof(id).await, it.ruling(id, wait)).await
         };
         self.0.across(read).await
     }
@@ -288,7 +287,7 @@ impl Reads for Newest {
     ) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let kept = it.kept_proof_at(name, number).await;
-            or_network(kept, it.final_block(name, number, wait)).await
+            it.or_told(kept, it.final_block(name, number, wait)).await
         };
         self.0.across(read).await
     }
@@ -301,7 +300,7 @@ impl Reads for Newest {
     ) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let kept = it.kept_proof_at(name, number).await;
-            or_network(kept, it.poll_final_block(name, number, wait)).await
+            it.or_told(kept, it.poll_final_block(name, number, wait)).await
         };
         self.0.across(read).await
     }

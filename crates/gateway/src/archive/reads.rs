@@ -136,6 +136,21 @@ pub(crate) async fn or_network<T>(
 }
 
 impl Gateway {
+    /// [`or_network`] for a client. A backup's unread files may have what the validators deny, too.
+    pub(crate) async fn or_told<T>(
+        &self,
+        mut found: Found<T>,
+        network: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        if matches!(found, Ok(None)) && self.disk.archive.is_some() && self.office.awaits_a_backup()
+        {
+            let why = "it may be in the backup's unread files; restart the gateway to try them \
+                       again, or remove `import` first to give them up";
+            found = Err(Code::Unavailable.because(why));
+        }
+        or_network(found, network).await
+    }
+
     pub(super) async fn in_archive<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Option<T>, DiskError> + Send + 'static,

@@ -137,6 +137,10 @@ pub(super) struct Office {
 }
 
 impl Office {
+    pub(crate) fn awaits_a_backup(&self) -> bool {
+        self.held.borrow().awaits_a_backup
+    }
+
     fn given(&self) -> &(Store, Senders) {
         self.given.get().expect("it is opened before the gateway serves")
     }
