@@ -762,7 +762,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
 | [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
 | [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
-| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **open** |
+| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **fixed in part** |
 | [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
 | [2080](bug-2080-a-large-module-kept-out.md) | One owner's small upgrades kept another's large module out. | fixed |
 | [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
