@@ -56,7 +56,9 @@ The steps on real time had 4, 3 and 2 cores to themselves, where the tier gives 
 
 | step | result |
 |---|---|
-| `long_simulated`, `generated`, `mechanisms`, `search` | passed |
+| `long_simulated`, `generated`, `mechanisms`, `search`, `attacks` | passed |
+| `planted_bugs` | 21 of 26 had been caught, and none missed, when this was written. |
+| `every_test_runs`, `install_line` | did not run |
 | `long_promises` | passed, with the case `upgrade` |
 | `acts` | Nine of eleven held, and all 49 tamperings were caught. `ageing` and `freeing` failed by the harness's fault. |
 | `small_attacks` | Three of four passed. `lax-backers` asks for four cores, and had three. It failed again on three, and passed twice on four. That is [bug 2183](bug-2183-a-short-deep-overload.md). |

@@ -845,7 +845,9 @@ The same reviewer, who wrote none of these, read each hunk of a test that lost a
 
 | change | verdict |
 |---|---|
-| `fail_over` | Stricter. Two of its four bodies now name what they take, and must still get exactly `wrong-mail`. The other two must get their twin's id, where the old test demanded bug 1856. |
+| `fail_over` | Stricter. Two of its four bodies now name what they take, and must still get exactly `wrong-mail`. The other two must get their twin's id, where the old test demanded bug 1856. That fix was then undone, and the test has its old form again. |
+| `second_envelope_after_a_restart` | It is an expected failure again, since that undoing. Exactly `wrong-mail` for a named `take` is now demanded in `wish_after_a_backup`. No case shows the bug at a standby any more. |
+| `outbox_before_the_queue` | Stricter. It has a limit of 60 s. |
 | `blocks_that_are_posted_as_the_seal_begins_are_kept` | Stricter on the outcome, since all 24 must be final, and it pauses the real seal. The old stand-in also showed that a queue is dropped if its chain was already suspended. Now only that chain's saved blocks are demanded, and a paused gateway shows the rest of bug 1301. |
 | `a_ledger_is_kept_whoever_may_read_it`, and the test of bug 1843 | As strict for real ledgers. The second must pass again, with more bodies. |
 | The outside judge's rules 16 and 43 allow 30 blocks, and not 16 | The old rules were wrong, since the documented window of those chains is 30. The new ones take it from the registered interval, and 31 is caught. But rule 43 is **milder in effect:** its chain has only 24 blocks queued, so a real run hardly reaches the bound. It needs a queue of over 30. |
