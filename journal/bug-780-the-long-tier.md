@@ -57,7 +57,7 @@ The steps on real time had 4, 3 and 2 cores to themselves, where the tier gives 
 | step | result |
 |---|---|
 | `long_simulated`, `generated`, `mechanisms`, `search`, `attacks` | passed |
-| `planted_bugs` | 21 of 26 had been caught, and none missed, when this was written. |
+| `planted_bugs` | All 26 were caught. |
 | `every_test_runs`, `install_line` | did not run |
 | `long_promises` | passed, with the case `upgrade` |
 | `acts` | Nine of eleven held, and all 49 tamperings were caught. `ageing` and `freeing` failed by the harness's fault. |

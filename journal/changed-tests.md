@@ -814,7 +814,7 @@ A model that wrote none of them read these changes.
 | `fixes.py` | It has not changed since 57e10ceb. The verdicts on its last two edits stand: `crowds` is stricter, and `blackouts` as strict. |
 | `costly_neighbours/lapses.rs` | Stricter. The old tests play the same three crashes, and the expected failure of bug 380 must now pass. One new test demands a lapse, and one shows that bug's rest. |
 | `Site::post` repeats after 429 | As strict on each block's end and on the time. **Milder on room:** no carry-over test notices a queue that is too short. That is [bug 2180](bug-2180-a-shorter-queue.md), which now has an expected failure. |
-| `.ci/run` plays `slow_real_time` before `promises`, and not beside it | No test, limit or step changed. But the **conditions are milder,** and they changed just after two tests of a change of validators had failed, with starvation as a guess. The tier's own rule gives such tests their cores, so the order stays. It does not explain those failures. |
+| `.ci/run` plays `slow_real_time` before `promises`, and not beside it | No test, limit or step changed. But the **conditions are milder,** and they changed just after two tests of a change of validators had failed, with starvation as a guess. The tier's own rule gives such tests their cores, so the order stays. [Bug 2140](bug-2140-two-stalls-at-a-change.md) has their likely causes. |
 
 It then made the milder tests strict again.
 
