@@ -780,3 +780,4 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | **open** |
 | [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **open** |
 | [2183](bug-2183-a-short-deep-overload.md) | In a short, deep overload a chain gets under half the mean service. | **open** |
+| [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | **open** |
