@@ -856,3 +856,30 @@ The same reviewer, who wrote none of these, read each hunk of a test that lost a
 | `crowd`, `rival_like_an_envelope`, `new_chain_old_silence`, `mount_point_after_a_restore` | Stricter. |
 | The list of cases, in 841c51fd | A merge **dropped** all cases of heirlooms and of the outbox. They are back. |
 | `the_ways_to_save_time_keep_the_figures` is now two tests | The old one was wrong, since its two runs had different draws. The exact half is unchanged. The other is stricter on a bias, with half the margins over eight seeds, and no longer bounds any single run. |
+
+## A second reviewer's check, after a33eabe7
+
+A model that wrote none of these tests read the changes, and the records and logs of the acts. It ran no test.
+
+**The old producer was wrong.** In the failed runs of `ageing` and `freeing`, all 2,507 of the busy producer's requests for a proof got 200, the slowest in 0.51 s. A reader saw each piece final within 31 s of falling due, with the outage of 28 s counted in. So the product did not miss the minute.
+
+**But those failures also showed slow posts.** The busy chain's backlog stood at its cap for 36 and 54 s of the acts' last step, so work that should have fallen due did not. That fits [bug 1790](bug-1790-posts-behind-a-distant-quorum.md), with no distance at all.
+
+| change | verdict |
+|---|---|
+| `Producer` fetches proofs on a thread of its own | As strict on limits, faults, rates and seeds, and a wait ends where it did. **Milder in effect on slow posts:** the old one failed once posts were slower than the work for a minute. With the cap of 30, the new one passes posts of up to 2 s, and it did pass `sluggish`. Lifting the cap in `ageing` and `freeing` would close that gap. |
+| `sluggish` and `sluggish_without_looks` lift the cap | Stricter. The first shows bug 1790 again, and the second held with 20.3 s. |
+| `a_post_that_there_is_no_room_to_read…` | Stricter, with one try for five. Its servers have more threads, but the crowd is the same. |
+| The tests of bugs 180, 1401 and 1629 use shared functions | As strict. Their inputs and assertions are the same. |
+| P232 and P264 | They are word for word as first listed. |
+| P234 | Stricter than at a33eabe7, but **milder than its first words,** since it lacks "does not start". |
+| `blocks_that_are_posted_as_the_seal_begins_are_kept` | The verdict above stands, but it is **milder in reach.** No test now shows the drop of 24 queued blocks of a chain that was suspended by hand, and that part of bug 1301 is open. |
+| `fail_over` | As strict. It is as at a33eabe7 again, so the verdict above no longer applies. |
+| `second_envelope_after_a_restart` | **Milder: it passed, and is now expected to fail,** since the fix of bug 1856 caused bug 2061 and was undone. `second_envelope_at_a_standby` and the test of the file `wishes` went with it. All three were newer than a33eabe7. `wish_after_a_backup` demands `wrong-mail` for a named `take`. |
+| `outbox_before_the_queue`, `limits_and_suspensions_that_are_ordered_during_a_seal_stand` | Stricter. They only gained steps and assertions. |
+| The golden file of version 3, and `wait_for` in the carry-over's tests | The first gained two lines. The second does as before. |
+
+No test that passed at a33eabe7 is now expected to fail, and `.ci/run` has lost none of that commit's cases. `posts_in_a_row_need_fewer_rounds…` did pass before the fix of bug 1020.
+
+The long tier is stricter by 32 acts. It still leaves out `removals` and `rot`, which fail. Their judge is unchanged, and a new case shows that as [bug 2184](bug-2184-a-restart-of-mended-disks.md).
+`bundle_of_an_unfinished_restore` is stricter, since it must now pass.
