@@ -736,8 +736,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
 | [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
 | [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
-| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | fixed |
-| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | **fixed in part** |
+| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | **open** |
+| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | **open** |
 | [2002](bug-2002-a-waiting-cut-and-a-plan.md) | `join` endorsed a plan that only a waiting cut would have made fit. | fixed |
 | [2020](bug-2020-refused-for-a-queued-rival.md) | A body got `wrong-parent` for a rival that was only queued, and became final. | **fixed in part** |
 | [2021](bug-2021-a-twins-proof-and-a-losers-bundle.md) | `/letters` joined a twin's proof with the loser's bundle. | fixed |
@@ -767,6 +767,10 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2080](bug-2080-a-large-module-kept-out.md) | One owner's small upgrades kept another's large module out. | fixed |
 | [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
 | [2082](bug-2082-a-mailbox-after-a-pause.md) | After a long pause, a missing mailbox was not counted. | fixed |
+| [2090](bug-2090-a-letter-for-two.md) | A file of letters that came back was deleted too early. | fixed |
+| [2091](bug-2091-a-kept-mean-after-two-cuts.md) | After two cuts, a kept mean held back a raise again. | fixed |
+| [2092](bug-2092-a-chosen-mean-fell.md) | Calling off a cut lowered a chosen mean. | fixed |
+| [2095](bug-2095-a-cut-below-mail.md) | A cut below the least limits for mail stops a chain, despite a raise. | **open** |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |

@@ -8,7 +8,7 @@ from acts import bring_back
 from kept_mail_cases import begin, hand_over, outlast, wait_until_gone
 from letter_cases import PAYMENTS, give_archive, paying
 from net import Net
-from postman import Chain, until
+from postman import Chain, sending, until
 from restore_cases import bad_sector, flip, with_an_inner_archive
 
 
@@ -167,8 +167,41 @@ def status_behind_a_damaged_proof(net: Net) -> bool:
     return bool(answer.status == 200)
 
 
+def letter_for_two_comes_back(net: Net) -> bool:
+    """A file that is back is kept until both its receivers have their messages (P113; bug 2090)."""
+    begin(net, 10)
+    bank, shop, _ = (Chain(net, name, "") for name in ("bank", "shop", "cafe"))
+    bank.make(sending([("shop", b"for the shop"), ("cafe", b"for the cafe")]))
+    outlast(net, bank.make(b"nothing"))
+    file, away = bank.gateway.data / "mail/out/1", bank.gateway.home / "away"
+    file.rename(away)
+    bank.call("/outbox/shop?after=0")
+    away.rename(file)
+    assert hand_over(bank, shop, 0) == [b"for the shop"]
+    shop.make(b"", "take=bank:1")
+    sleep(12)
+    bank.gateway.kill()
+    bring_back([bank.gateway])
+    return b"for the cafe" in bank.insist("/outbox/cafe?after=0").body
+
+
+def cut_below_mail(net: Net) -> bool:
+    """A cut that is too deep for mail is refused, or a raise before it begins undoes it (P68; bug 2095)."""
+    begin(net, 86400)
+    (bank := Chain(net, "bank", "", every_ms=1000)).make(b"first")
+    limits = ("chain", "limits", "bank", "--key", "registrar.key", "--bundle-bytes")
+    net.cli(*limits, 500_000)
+    bank.make(b"second")
+    assert net.cli(*limits, 5 << 20)["code"] == 0
+    for number in range(3, 38):
+        if bank.call("/prepare", b"next").status == 409:
+            return False
+        bank.make(b"block %d" % number)
+    return True
+
+
 CASES = (
-    status_behind_a_damaged_proof,
+    *(status_behind_a_damaged_proof, letter_for_two_comes_back, cut_below_mail),
     *(one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name),
     *(letters_that_come_back, read_of_an_absent_archive, bundle_of_an_unfinished_restore),
 )

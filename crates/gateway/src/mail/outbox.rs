@@ -271,7 +271,9 @@ impl Gateway {
                     );
                 }
                 held.sent.retain(|_, blocks| !blocks.is_empty());
-                held.sent.values().flatten().for_each(|(origin, _)| _ = spent.remove(origin));
+                // A lost file may be back, although only one of its receivers has asked since.
+                let owed = held.sent.values().chain(held.lost.values());
+                owed.flatten().for_each(|(origin, _)| _ = spent.remove(origin));
             });
             // One that stays is found and removed after the next start.
             _ = self

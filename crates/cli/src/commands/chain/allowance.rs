@@ -50,8 +50,11 @@ impl SetLimits {
             let (chain, from_number) = (self.name, self.from);
             let is_registrar = key.public() == client.validator_set().genesis().registrar;
             if is_registrar {
-                allowance.reservation =
-                    self.reservation.granted(client.validator_set(), Some(&now), allowance);
+                allowance.reservation = self.reservation.granted(
+                    client.validator_set(),
+                    Some(now.allowance),
+                    allowance,
+                );
             }
             if from_number > Some(now.finalized.number + window(now.interval_ms) + 1) {
                 self.reservation.keep_mean_bundle(now.allowance, &mut allowance);

@@ -1,4 +1,4 @@
-use lattice_protocol::{Allowance, ChainInfo, Limits, Reservation, ValidatorSet};
+use lattice_protocol::{Allowance, Limits, Reservation, ValidatorSet};
 
 /// What a chain reserves of the validators: one mean block in each interval.
 #[derive(clap::Args)]
@@ -42,14 +42,12 @@ impl ReservationArgs {
     pub fn granted(
         &self,
         set: &ValidatorSet,
-        old: Option<&ChainInfo>,
+        old: Option<Allowance>,
         new: Allowance,
     ) -> Reservation {
         let usual =
             |it| lattice_relay::usual_reservation(set.thresholds(), set.params().machines, it);
-        let Some(&ChainInfo { allowance: old, ref schedule, .. }) = old else {
-            return self.or(usual(new));
-        };
+        let Some(old) = old else { return self.or(usual(new)) };
         let (now, was, follows) = (old.reservation, usual(old), usual(new));
         fn follow<T: PartialEq>(now: T, was: T, follows: T) -> T {
             if now == was { follows } else { now }
@@ -57,11 +55,8 @@ impl ReservationArgs {
         let limits = Limits { fuel: new.limits.fuel.max(old.limits.fuel), ..new.limits };
         let least_ms = self.or(now).mean_cpu_ms.map_or(0, |_| now.cpu_ms);
         let cpu_ms = usual(Allowance { limits, ..new }).cpu_ms.max(least_ms);
-        // A mean that was kept for a cut must not hold back a raise. It is above the limit, and not
-        // below the default of the blocks before the cut, whose rules are known until it has begun.
-        let before = schedule.iter().map(|rules| Allowance { limits: rules.limits, ..old });
-        let means = before.map(|it| Allowance { reservation: usual(it), ..it }.mean_bundle_bytes());
-        let outgrown = means.fold(old.limits.bundle_bytes + 1, u32::max)..=new.limits.bundle_bytes;
+        // A mean above the largest bundle was only kept for a cut, and must not hold back a raise.
+        let outgrown = old.limits.bundle_bytes + 1..new.limits.bundle_bytes;
         let is_outgrown = now.mean_bundle_bytes.is_some_and(|it| outgrown.contains(&it));
         self.or(Reservation {
             cpu_ms: follow(now.cpu_ms, was.cpu_ms, cpu_ms),
@@ -79,37 +74,36 @@ impl ReservationArgs {
 mod tests {
     use super::*;
 
-    /// The stated mean after a raise, for a chain whose next block has the first of these limits.
-    fn raised(mean: u32, [next, cut, raise]: [u32; 3]) -> Option<u32> {
+    /// The stated mean after the bundles are raised from `cut`.
+    fn raised(mean: u32, cut: u32, raise: u32) -> Option<u32> {
         let net = lattice_relay::testing::Net::new(4, 1);
-        let mut chain = net.state.chains().next().unwrap().info();
-        chain.schedule[0].limits.bundle_bytes = next;
-        chain.allowance.limits.bundle_bytes = cut;
-        chain.allowance.interval_ms = 6000;
-        chain.allowance.reservation.mean_bundle_bytes = Some(mean);
-        let mut new = chain.allowance;
+        let mut old = net.state.chains().next().unwrap().allowance();
+        old.limits.bundle_bytes = cut;
+        old.interval_ms = 6000;
+        old.reservation.mean_bundle_bytes = Some(mean);
+        let mut new = old;
         new.limits.bundle_bytes = raise;
         let unsaid = ReservationArgs { cpu_ms: None, mean_cpu_ms: None, mean_bundle_bytes: None };
-        unsaid.granted(&net.validator_set, Some(&chain), new).mean_bundle_bytes
+        unsaid.granted(&net.validator_set, Some(old), new).mean_bundle_bytes
     }
 
-    /// Bug 2000.
+    /// Bugs 2091 and 2092.
     #[test]
-    fn a_distant_cut_that_is_called_off_leaves_no_mean() {
-        assert_eq!(raised(20_000, [20_000, 10_000, 20_000]), None);
-        assert_eq!(raised(20_000, [20_000, 10_000, 15_000]), Some(20_000));
+    fn a_raise_past_a_kept_mean_ends_it_and_one_up_to_a_chosen_mean_does_not() {
+        assert_eq!(raised(20_000, 10_000, 400_000), None);
+        assert_eq!(raised(400_000, 200_000, 400_000), Some(400_000));
     }
 
-    /// Bug 2001.
     #[test]
-    fn a_chosen_mean_outlasts_a_cut_that_has_not_begun() {
-        assert_eq!(raised(100_000, [500_000, 50_000, 400_000]), Some(100_000));
+    #[should_panic(expected = "the kept mean stays")] // Open bug 2000.
+    fn a_distant_cut_that_is_called_off_holds_back_no_raise() {
+        let mean = raised(20_000, 10_000, 20_000).and_then(|it| raised(it, 20_000, 400_000));
+        assert_eq!(mean, None, "the kept mean stays");
     }
 
     #[test]
     #[should_panic(expected = "the chosen mean is gone")] // Open bug 2001.
-    fn a_chosen_mean_outlasts_a_cut_that_has_begun() {
-        let mean = raised(100_000, [50_000, 50_000, 400_000]);
-        assert_eq!(mean, Some(100_000), "the chosen mean is gone");
+    fn a_chosen_mean_outlasts_a_cut_below_it() {
+        assert_eq!(raised(100_000, 50_000, 400_000), Some(100_000), "the chosen mean is gone");
     }
 }
