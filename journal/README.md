@@ -770,6 +770,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2090](bug-2090-a-letter-for-two.md) | A file of letters that came back was deleted too early. | fixed |
 | [2091](bug-2091-a-kept-mean-after-two-cuts.md) | After two cuts, a kept mean held back a raise again. | fixed |
 | [2092](bug-2092-a-chosen-mean-fell.md) | Calling off a cut lowered a chosen mean. | fixed |
+| [2093](bug-2093-rivals-hold-the-room.md) | Rivals that wait for their refusal hold the room for uploads. | **open** |
 | [2095](bug-2095-a-cut-below-mail.md) | A cut below the least limits for mail stops a chain, despite a raise. | **open** |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |

@@ -149,7 +149,22 @@ def outbox_beside_a_paused_validator(net: Net) -> bool:
     return outbox_before_the_queue(net, paused=1)
 
 
+def beside_waiting_rivals(net: Net) -> bool:
+    """Posts that will get `wrong-parent` keep no sound post out (bug 2093)."""
+    begin(net, 86400)
+    net.register("a", "--burst", 1, interval_ms=6000)
+    gateway, path = net.gateway("a"), "/v1/chains/a/blocks"
+    ids = [net.ask(gateway, path, b"\0\0%d" % number)["got"]["id"] for number in range(4)]
+    for number in range(27):
+        net.thread(net.ask, gateway, f"{path}?parent={ids[-2]}", bytes(4_900_000) + bytes([number]))
+        sleep(0.06)
+    status = net.ask(gateway, f"{path}?parent={ids[-1]}", bytes(4_900_000))["status"]
+    assert status in (200, 429)
+    return bool(status == 200)
+
+
 CASES = (
+    beside_waiting_rivals,
     *(stored_behind_a_rival, stored_on_the_parents_twin, queued_behind_a_rival, letter_of_a_twin, repeat_in_the_dark),
     *(count_after_a_restart, outbox_before_the_queue, outbox_beside_a_paused_validator),
 )
