@@ -3,786 +3,222 @@
 Each file records one decision: the problem, the options with their figures, and our wrong guesses. A file
 describes the code as it was then, and we do not rewrite it when the code moves on. [The documents](../docs) describe
 the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
-[one page](older-words.md) translates them.
+[one page](older-words.md) translates them. [The bugs](bugs/README.md) have an index of their own.
 
 [`journal/index.py`](index.py) writes this page from the files, so edit those and run it.
 
-## The latest decisions
+## Aims
 
-| file | the decision | since then |
+| file | what it says | since then |
 |---|---|---|
-| [a-real-day](a-real-day.md) | Proofs age by the relay chain's horizon, and the store's index is packed so that a day of it fits in memory. |  |
-| [a-second-verifier](a-second-verifier.md) | A second verifier, in JavaScript |  |
-| [blocks-in-parts](blocks-in-parts.md) | Blocks in parts |  |
-| [broken-minutes](broken-minutes.md) | Runs on real processes that broke the 60 s, up to the first release |  |
-| [carry-over](carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
-| [changing-validators](changing-validators.md) | A set of validators never changes: it founds a successor |  |
-| [compiled-runs](compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
-| [confined-workers](confined-workers.md) | Rules run in long-lived, confined processes |  |
-| [cpu-fifth-round](cpu-fifth-round.md) | A host with hundreds of validators batches its work, and a small network skips its collectors |  |
-| [cpu-fourth-round](cpu-fourth-round.md) | Among 600 validators on one machine, waking threads costs more than any computation but pairings |  |
-| [cpu-third-round](cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
-| [current-reads](current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
-| [declared-time-in-the-header](declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
-| [fetching-together](fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
-| [first-run](first-run.md) | A fresh virtual machine pays 3 to 5 CPU-seconds for each GB that it first touches, and 600 validators touched 10 GB in their first blocks. What only the first check needs is now made at the start. |  |
-| [full-load-fifth-round](full-load-fifth-round.md) | A validator that is behind asks each holder for several blocks at once |  |
-| [full-load-fourth-round](full-load-fourth-round.md) | What bounds the wait on many machines, after credits, compiled runs and summed approvals |  |
-| [full-target](full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
-| [gateway-follows-proofs](gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
-| [hand-over-new-user](hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
-| [hand-over-timings](hand-over-timings.md) | The final code in turns with earlier commits. `six-hundred` is a fifth faster than on d7b9d78, `wide-area` is no faster, and `steady` is slower than on the baseline. |  |
-| [history-and-archives](history-and-archives.md) | History, archives and receipts |  |
-| [honest-drills](honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
-| [https](https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
-| [hurried-views](hurried-views.md) | A majority's complaints end a stalled view early, where a shorter deadline was not safe |  |
-| [joined-disputes](joined-disputes.md) | An accusation of an approved block still disputes all of its chain's approved blocks. Joining none would spare only a fifth of the workers. |  |
-| [lapses](lapses.md) | A block lapses when two thirds call it late, and each validator protects the others by itself |  |
-| [late-and-slow-checkers](late-and-slow-checkers.md) | Collectors plan a long run without the slowest checkers, and replace fewer no-shows while approvals still come. |  |
-| [messages](messages.md) | Messages: the receiver carries the proof |  |
-| [metered-modules](metered-modules.md) | A module counts its own fuel and stack |  |
-| [no-shows](no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
-| [older-words](older-words.md) | Words that only older pages use |  |
-| [one-credit](one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
-| [one-run](one-run.md) | Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds. |  |
-| [outside-results-by-promise](outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
-| [parcels](parcels.md) | Small blocks are fetched as parcels from depots, and large ones still from their holders |  |
-| [peers-rebuild](peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
-| [promises-after-the-first-release](promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
-| [promises-at-the-hand-over](promises-at-the-hand-over.md) | The promises, checked from outside at the hand-over |  |
-| [promises-before-the-first-release](promises-before-the-first-release.md) | The promises, checked from outside before the first release |  |
-| [promises-under-ticks-and-epochs](promises-under-ticks-and-epochs.md) | The promises, checked from outside under ticks, lapses and epochs |  |
-| [promises-with-messages-and-archives](promises-with-messages-and-archives.md) | The promises with messages, archives and proven stages |  |
-| [proven-stages](proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
-| [proxies](proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
-| [reservations](reservations.md) | The window follows a chain's rate, and reservations wait for lapses | **Landed** as [one credit](one-credit.md), with another rule for backers. |
-| [rooflines](rooflines.md) | The floor of each headline scenario, and what lies between it and us |  |
-| [rooms](rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
-| [simulated-event-loop](simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
-| [slow-backers](slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
-| [summed-approvals](summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
-| [switching-on-a-rule](switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
-| [the-findings-replayed](the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
-| [ticks-and-records](ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
-| [two-tiers](two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
-| [warm-mesh](warm-mesh.md) | A small network keeps its connections warm |  |
-| [what-mail-removes](what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
-| **Load** | | |
-| [runs-thrown-away](runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
-| [surplus-checks-and-a-slow-lead](surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
-| [the-pace-among-600](the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
-| [the-registrars-bound](the-registrars-bound.md) | Small storms that take all that the registrar grants keep the 60 s, with room to spare. |  |
-| **Tests and reviews** | | |
-| [arguments-checked](arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
-| [hand-over-review](hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
-| [hand-over-scenarios](hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
-| [milder-checks](milder-checks.md) | The checks that had become milder by version 2, each read against its earlier form. |  |
-| [what-no-gateway-can-mend](what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
+| [libraries](decisions/aims/libraries.md) | We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries. |  |
+| [main-job](decisions/aims/main-job.md) | We judge a design by the 99th percentile of a producer's wait for its finality proof. |  |
+| [one-bound](decisions/aims/one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |  |
+| [rooflines](decisions/aims/rooflines.md) | The floor of each headline scenario, and what lies between it and us |  |
+| [thresholds](decisions/aims/thresholds.md) | Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise. |  |
 
-## The first round, up to commit f62fe12
+## Approval
 
-It built the whole system, and ran it with 600 validators.
-
-| file | the decision | since then |
+| file | what it says | since then |
 |---|---|---|
-| **Aims** | | |
-| [libraries](libraries.md) | We write only our own idea, and take consensus, cryptography, coding and WebAssembly from libraries. |  |
-| [main-job](main-job.md) | We judge a design by the 99th percentile of a producer's wait for its finality proof. |  |
-| **Approval and disputes** | | |
-| [against-polkadot](against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
-| [announced-checkers](announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. |  |
-| [approval-rule](approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. |  |
-| [dispute-flood](dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. |  |
-| [disputes](disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. |  |
-| [escalation](escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](collectors.md). |
-| [reserve](reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](collectors.md). |
-| [tickets](tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | **Replaced** by [summed-approvals](summed-approvals.md). |
-| **Bundles** | | |
-| [erasure-coder](erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. |  |
-| [erasure-vs-polkadot](erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. |  |
-| [executor](executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](interpreter.md). |
-| [hand-in](hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](delivery.md). |
-| [repair](repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](answers.md). |
-| [spreading-and-fetching](spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](data-path.md). |
-| **Load** | | |
-| [backlog](backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](collectors.md). |
-| [baseline](baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. |  |
-| [cpu-at-600](cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. |  |
-| [full-load](full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](data-path.md). |
-| [overload](overload.md) | A backer that is short of CPU throttles hand-ins. | **Replaced** by [admission](admission.md). |
-| **Tests and reviews** | | |
-| [audit](audit.md) | A drill believes only signatures, bytes and exit statuses. |  |
-| [changed-tests](changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
-| [churn](churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. |  |
-| [power-loss](power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
-| [review](review.md) | Newcomers read the code, and we list what they found and [what was open then](review.md#what-was-open-then). | The README has the [known issues](../docs/known-issues.md). |
-| [simulator](simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](simulated-scale.md) |
-| **The relay chain and the node** | | |
-| [ceremony](ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](thresholds.md) The founders now [vote on the logs](bug-87-slow-choices.md). |
-| [engine](engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](leaders.md). |
-| [mesh](mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
-| [operating](operating.md) | A validator never founds an empty directory by itself, and stops at any panic. |  |
-| [restarts](restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. |  |
-| [store](store.md) | Data lies in append-only files and not in a database. |  |
+| [announced-checkers](decisions/approval/announced-checkers.md) | We pay for that rule because, under the cheaper one, an attacker who holds the network gets an invalid block final. |  |
+| [approval-rule](decisions/approval/approval-rule.md) | A block needs more approvals than a third of the validators could have been drawn to give. |  |
+| [collectors](decisions/approval/collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |  |
+| [dispute-flood](decisions/approval/dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. |  |
+| [disputes](decisions/approval/disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. |  |
+| [early-beacon](decisions/approval/early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |  |
+| [forgeries](decisions/approval/forgeries.md) | After one forged signature has spoilt an aggregate, only proven ones are combined. |  |
+| [joined-disputes](decisions/approval/joined-disputes.md) | An accusation of an approved block still disputes all of its chain's approved blocks. Joining none would spare only a fifth of the workers. |  |
+| [lapses](decisions/approval/lapses.md) | A block lapses when two thirds call it late, and each validator protects the others by itself |  |
+| [late-and-slow-checkers](decisions/approval/late-and-slow-checkers.md) | Collectors plan a long run without the slowest checkers, and replace fewer no-shows while approvals still come. |  |
+| [no-shows](decisions/approval/no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
+| [one-run](decisions/approval/one-run.md) | Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds. |  |
+| [slow-backers](decisions/approval/slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
+| [summed-approvals](decisions/approval/summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
+| [against-polkadot](decisions/approval/against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
+| [escalation](decisions/approval/escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](decisions/approval/collectors.md). |
+| [reserve](decisions/approval/reserve.md) | Further checkers announce themselves early, and check only if the first fall short. | **Replaced** by [collectors](decisions/approval/collectors.md). |
+| [tickets](decisions/approval/tickets.md) | Tickets and approvals are made of hashes, which verify 40 times faster than VRFs and signatures. | **Replaced** by [summed-approvals](decisions/approval/summed-approvals.md). |
 
-## The second round
+## Availability
 
-It began with a review of f62fe12, closed the holes that this found, and rebuilt the parts that did not scale.
-
-| file | the decision | since then |
+| file | what it says | since then |
 |---|---|---|
-| **Checking the result** | | |
-| [outside-second-round](outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |  |
-| **Closing the holes** | | |
-| [answers](answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |  |
-| [forgeries](forgeries.md) | After one forged signature has spoilt an aggregate, only proven ones are combined. |  |
-| [formats](formats.md) | Every format has a version, and another version is refused and never taken for damage. |  |
-| [halts](halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |  |
-| [orders](orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
-| [retention](retention.md) | Neither a second saving nor a jump of the clocks may cut a block's 24 hours short. |  |
-| [review-of-f62fe12](review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
-| [strangers](strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |  |
-| [tenants](tenants.md) | Workers, memory and the compiler are shared by chain, and cache misses cost fuel. |  |
-| [thresholds](thresholds.md) | Each founder proves that it knows its secret, because the library tolerates one liar fewer than we promise. |  |
-| **Keeping the code simple** | | |
-| [build-time](build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |  |
-| [constants](constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |  |
-| **Load** | | |
-| [cpu-second-round](cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |  |
-| [full-load-second-round](full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |  |
-| [slowest-blocks](slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
-| **Rebuilding the pipeline** | | |
-| [admission](admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](admission-window.md). |  |
-| [collectors](collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |  |
-| [congestion](congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |  |
-| [data-path](data-path.md) | A producer uploaded its copies in turn ([no longer](delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](fetching.md). |  |
-| [leaders](leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |  |
-| [relay-blocks](relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](entries.md). |  |
-| **Seeing the scale** | | |
-| [collapse](collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |  |
-| [emulated-links](emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |  |
-| [simulated-scale](simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |  |
+| [data-path](decisions/availability/data-path.md) | A producer uploaded its copies in turn ([no longer](decisions/availability/../gateway/delivery.md)), and checkers' fetches shared one window and one learned time-out. Repair stayed outside it [until later](decisions/availability/fetching.md). |  |
+| [erasure-coder](decisions/availability/erasure-coder.md) | We hash many chunks at once and none twice, since hashing cost more than coding. |  |
+| [erasure-vs-polkadot](decisions/availability/erasure-vs-polkadot.md) | Our check is cheap enough to pay for twice Polkadot's number of checkers. |  |
+| [fetching](decisions/availability/fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |  |
+| [fetching-together](decisions/availability/fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
+| [parcels](decisions/availability/parcels.md) | Small blocks are fetched as parcels from depots, and large ones still from their holders |  |
+| [spreading-and-fetching](decisions/availability/spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](decisions/availability/data-path.md). |
 
-## The third round
+## Capacity
 
-| file | the decision | since then |
+| file | what it says | since then |
 |---|---|---|
-| [admission-window](admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |  |
-| [delivery](delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
-| [earlier-figures](earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |  |
-| [early-beacon](early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |  |
-| [entries](entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |  |
-| [expiry](expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
-| [fair-share](fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |  |
-| [fetching](fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |  |
-| [full-load-third-round](full-load-third-round.md) | Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles. |  |
-| [gate](gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |  |
-| [interpreter](interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
-| [mechanisms](mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |  |
-| [one-bound](one-bound.md) | The steps' bounds are added up to one, and checkers are called even while the relay chain stands still. |  |
-| [outside-third-round](outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |  |
-| [quic](quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |  |
-| [review-of-53d84b8](review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |  |
-| [search](search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |  |
-| [simulated-tail](simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |  |
-| [warm-uploads](warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |  |
+| [admission](decisions/capacity/admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](decisions/capacity/admission-window.md). |  |
+| [admission-window](decisions/capacity/admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |  |
+| [collapse](decisions/capacity/collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |  |
+| [congestion](decisions/capacity/congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |  |
+| [fair-share](decisions/capacity/fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |  |
+| [one-credit](decisions/capacity/one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
+| [runs-thrown-away](decisions/capacity/runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
+| [surplus-checks-and-a-slow-lead](decisions/capacity/surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
+| [tenants](decisions/capacity/tenants.md) | Workers, memory and the compiler are shared by chain, and cache misses cost fuel. |  |
+| [the-registrars-bound](decisions/capacity/the-registrars-bound.md) | Small storms that take all that the registrar grants keep the 60 s, with room to spare. |  |
+| [backlog](decisions/capacity/backlog.md) | After an attack, the checks that a certificate will need go first. It did not save the 60 s promise. | Its forecast is **replaced** by [collectors](decisions/capacity/../approval/collectors.md). |
+| [overload](decisions/capacity/overload.md) | A backer that is short of CPU throttles hand-ins. | **Replaced** by [admission](decisions/capacity/admission.md). |
+| [reservations](decisions/capacity/reservations.md) | The window follows a chain's rate, and reservations wait for lapses | **Landed** as [one credit](decisions/capacity/one-credit.md), with another rule for backers. |
 
-## The bugs
+## Code
 
-The fourth round only fixed bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first.
-Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
-A bug that is fixed only in part is still open, and is among the [known issues](../docs/known-issues.md).
-
-| bug | what happened | now |
+| file | what it says | since then |
 |---|---|---|
-| [1](bug-01-clocks-ahead-at-a-start.md) | Validators that started with clocks ahead deleted blocks that were minutes old. | fixed |
-| [2](bug-02-repair-after-a-jump.md) | After a jump of the clocks, repair skipped blocks that were owed and said "done". | fixed |
-| [3](bug-03-outage-while-saving.md) | A block whose saving an outage interrupted was lost five hours after it was saved. | fixed |
-| [4](bug-04-repair-shortens-a-life.md) | Repair shortened the life of a chunk that was being signed for. | fixed |
-| [5](bug-05-lost-proofs.md) | Replacing disks in turn lost the proofs that were 25 to 48 hours old. | fixed |
-| [6](bug-06-damaged-chunks.md) | Damaged chunks were found and not repaired, and lost files were not noticed. | fixed |
-| [7](bug-07-payments-producer.md) | The payments producer could lose its chain's state for good. | fixed |
-| [8](bug-08-gateway-disk.md) | A gateway could lose a block that got 200, and hung on a full disk. | fixed |
-| [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
-| [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | **fixed in part** |
-| [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
-| [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
-| [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
-| [13](bug-13-gateway-lost-disk.md) | A wiped or rolled-back gateway signed a sibling of its own saved block. | fixed |
-| [14](bug-14-forged-proof.md) | `lattice verify` passed a forged finality proof. | fixed |
-| [15](bug-15-saved-on-liars-word.md) | A block that no honest validator holds was called "saved" or "approved". | fixed |
-| [16](bug-16-final-is-unknown.md) | A final block was called "unknown" after 48 hours. | fixed |
-| [17](bug-17-denials-of-the-disabled.md) | Disabled validators counted as denying a block that they held. | fixed |
-| [17, 33](bug-17-33-after-a-jump.md) | After a jump, young blocks were called expired and disks filled. | fixed |
-| [18](bug-18-refused-signer.md) | A gateway said "refused" of blocks that became final. | fixed |
-| [19](bug-19-stale-and-ready.md) | A validator that was cut off stayed "ready", and called a final block not final. | fixed |
-| [20](bug-20-rejected-chain-update.md) | A chain update was called "rejected", and took effect. | fixed |
-| [21](bug-21-gateway-not-final.md) | A gateway on an empty disk called a final block "not final yet". | fixed |
-| [22](bug-22-status-and-terminal.md) | `status` showed a false final tip, and a liar wrote to the terminal. | fixed |
-| [23](bug-23-late-accusations.md) | An approved block could not be accused. | fixed |
-| [24](bug-24-api-starves-votes.md) | Requests to the API starved the threads that vote. | fixed |
-| [25](bug-25-name-lookups.md) | Name lookups hung every validator's disk. | fixed |
-| [26](bug-26-one-chain-stops-all.md) | One chain stopped all others' approvals. | fixed |
-| [27](bug-27-invented-blocks.md) | Honest validators rebuilt and stored blocks that liars invented. | fixed |
-| [28](bug-28-replayed-notarizations.md) | Replayed notarizations restarted the engine for as long as they came. | fixed |
-| [29](bug-29-evicted-for-ever.md) | A slow check was evicted for ever. | fixed |
-| [30](bug-30-busy-chains-terms.md) | At 600 validators nobody could learn a busy chain's terms. | fixed |
-| [31](bug-31-endless-delivery.md) | A delivery never ended, and its chain was stuck. | fixed |
-| [32](bug-32-unfinished-messages.md) | Liars could park gigabytes in unfinished messages. | fixed |
-| [33](bug-33-skipped-views.md) | A long run of skipped views filled memory and disk. | fixed |
-| [34](bug-34-buried-event-loops.md) | Messages within their budgets buried an event loop. | fixed |
-| [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
-| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
-| [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | fixed |
-| [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **fixed in part** |
-| [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
-| [40](bug-40-slow-answers.md) | Slow answers counted as overload. | fixed |
-| [41](bug-41-costly-blocks.md) | Nothing bounded the cost of the blocks that are included. | fixed |
-| [42](bug-42-full-queues.md) | Full queues shut out a chain whose blocks cost more. | fixed |
-| [43](bug-43-corrected-clocks.md) | A corrected or slow clock stalled the network. | fixed |
-| [44](bug-44-crowded-out.md) | A producer was kept out of its own places at a backer. | fixed |
-| [45](bug-45-too-little-cpu.md) | With too little CPU, accepted blocks wait for minutes. | **fixed in part** |
-| [46](bug-46-the-odds.md) | The odds of the 60 s are too kind. | **fixed in part** |
-| [47](bug-47-flaky-tests.md) | Tests failed now and then, with nothing wrong in the system. | fixed |
-| [48](bug-48-slow-ci.md) | CI took 72 of its 90 minutes, and had lost a check. | fixed |
-| [49](bug-49-mild-checkers.md) | Checkers excuse too much, and most scenarios are never played. | **fixed in part** |
-| [50](bug-50-documents.md) | Documents said what was false, or promised less after a failure. | **fixed in part** |
-| [51](bug-51-damage-at-the-next-start.md) | Damage that had been repaired took the rest of its segment at the next start. | fixed |
-| [52](bug-52-gateway-old-terms.md) | After a pause a gateway decided posts by old terms. | fixed |
-| [53](bug-53-skipped-ruling.md) | A validator that skipped a ruling called an invalid block "received". | fixed |
-| [54](bug-54-retry-on-expired-tip.md) | A retry of a post got 409, and its block became final. | fixed |
-| [55](bug-55-rejected-for-now.md) | A chain update was called "rejected", and took effect when a block became final. | fixed |
-| [56](bug-56-old-unknown-chain.md) | A gateway said `unknown-chain` of a chain that exists. | fixed |
-| [57](bug-57-another-blocks-rules.md) | A gateway gave another block's rules. | fixed |
-| [58](bug-58-cut-bundle.md) | `lattice fetch` exited with 0 and left a cut bundle. | fixed |
-| [59](bug-59-another-registration.md) | `chain register` exited with 0 though the chain had other terms. | fixed |
-| [60](bug-60-limits-from.md) | `chain limits --from N` exited with 0 though block N kept a lower limit. | fixed |
-| [61](bug-61-ceremony-strangers.md) | A stranger who only added files stalled the ceremony. | fixed |
-| [62](bug-62-stale-no.md) | A validator that was just cut off, or on an empty disk, denied what exists, and gave old tips. | fixed |
-| [63](bug-63-gateway-flipped-bit.md) | One flipped bit on a gateway's disk gave a false final tip. | fixed |
-| [64](bug-64-not-saved.md) | `submit --backers` said "was not saved" of a final block. | fixed |
-| [65](bug-65-suspended-saved-blocks.md) | A suspended chain's saved blocks did not become final. | fixed |
-| [66](bug-66-votes-outlive-their-disk.md) | Availability votes outlived the disks that they vouched for, and a saved block was lost. | fixed |
-| [67](bug-67-an-unnoticed-old-disk.md) | An old disk that no peer noticed said that it lacked nothing, and replacing the next disk lost saved blocks. | fixed |
-| [68](bug-68-evidence-expired.md) | After 48 hours nobody had the evidence against a disabled validator. | fixed |
-| [69](bug-69-lost-small-blocks.md) | If small relay blocks were lost on their way, the relay chain stalled. | fixed |
-| [70](bug-70-offence-height.md) | `verify --offences` passed an offence with any height. | fixed |
-| [71](bug-71-check-unreadable.md) | `chain check --json` called a file that it could not read invalid. | fixed |
-| [72](bug-72-watch-expired.md) | `watch` waited for ever for a proof that had expired. | fixed |
-| [73](bug-73-ledger-checksum.md) | The payments producer believed a damaged ledger. | fixed |
-| [74](bug-74-gateway-tip-after-restart.md) | A gateway's final tip could go back after a restart. | fixed |
-| [75](bug-75-saved-ms.md) | A block that was never saved had a `saved_ms`. | fixed |
-| [76](bug-76-moved-validators.md) | Once a third of the validators had moved, no gateway could start. | fixed |
-| [77](bug-77-stopped-without-a-cause.md) | A full disk sometimes ended with "the validator's runtime stopped". | fixed |
-| [78](bug-78-held-after-repair.md) | After a wipe and a restart, the list of held blocks might omit a saved one. | fixed |
-| [79](bug-79-badly-encoded-ruling.md) | Replacing disks in turn might lose the ruling on a badly encoded block. | fixed |
-| [80](bug-80-empty-inventories-in-turn.md) | The empty inventories of peers that were wiped in turn added up to a proof. | fixed |
-| [81](bug-81-scrub-begins-anew.md) | A validator that restarted often never checked its oldest records. | fixed |
-| [85](bug-85-kept-too-long.md) | Data outlives its retention after an outage or a new disk. | **open** |
-| [86](bug-86-chunk-outlives-proof.md) | A bundle that had expired was served again once its proof was gone. | fixed |
-| [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | fixed |
-| [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |
-| [89](bug-89-rate-without-room.md) | Idle chains could hold a chain below the rate that it was granted. | fixed |
-| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **fixed in part** |
-| [91](bug-91-stale-chunks-hid-a-bundle.md) | A saved block was served by nobody once all had lost their archives. | fixed |
-| [92](bug-92-a-returning-holder-misled-its-peers.md) | While a holder caught up, its peers called an invalid block "received". | fixed |
-| [93](bug-93-ambiguous-genesis-hash.md) | Two genesis files could have one hash. | fixed |
-| [94](bug-94-new-tips-old-rules.md) | A gateway gave a chain's new tips with the rules and limits of the old ones. | fixed |
-| [95](bug-95-gap-in-the-queue.md) | A gateway that had lost a file of its queue took blocks that could never end. | fixed |
-| [96](bug-96-limits-rejected-for-now.md) | New limits were called "rejected", and took effect after one ordinary block. | fixed |
-| [97](bug-97-untaken-block-taken.md) | A post that got 503 became final after a restart. | fixed |
-| [98](bug-98-paid-twice.md) | The payments producer paid twice after a transfer was cut off. | fixed |
-| [99](bug-99-another-genesis.md) | With another network's genesis, clients passed on that network's tips as their own. | fixed |
-| [100](bug-100-four-confirm-old-terms.md) | Four validators could confirm a gateway's old terms and tip. | fixed |
-| [101](bug-101-parent-that-lost.md) | A post on a parent that had lost to a sibling was told to try again, for ever. | fixed |
-| [110](bug-110-removed-files.md) | A running validator went on saving into files that had been removed. | fixed |
-| [111](bug-111-raised-rate.md) | Raising a chain's rate stopped the chain. | fixed |
-| [112](bug-112-doctor-passes.md) | `lattice doctor` passed a validator that saved nothing, or did not run. | fixed |
-| [113](bug-113-limits-start.md) | `chain limits` exited with 0, and the limits started at another block. | fixed |
-| [114](bug-114-lost-bounds.md) | A segment that was lost with its store's bounds went unnoticed. | fixed |
-| [115](bug-115-slow-snapshots.md) | A validator on a slow link could fetch snapshots for ever. | fixed |
-| [116](bug-116-uncancelled-upgrade.md) | `chain upgrade` could report success although it had cancelled nothing. | fixed |
-| [117](bug-117-debt-after-a-cut.md) | Cutting a quota could keep an owner from replacing a stolen key. | fixed |
-| [118](bug-118-synced-metric.md) | `lattice_synced` stayed 1 on a validator that was cut off. | fixed |
-| [120](bug-120-forgotten-second-saving.md) | An old disk kept a chunk's old deadline, and deleted it early. | fixed |
-| [121](bug-121-silent-wait.md) | `chain limits` waited for two minutes without saying why. | fixed |
-| [122](bug-122-invalid-after-its-ruling.md) | An invalid block whose ruling had expired got "try again" while its chunks were kept. | fixed |
-| [123](bug-123-a-losers-stage.md) | A block that lost to a sibling can get "try again" for as long as its chunks are kept. | fixed |
-| [125](bug-125-two-pass-copy.md) | A data directory that was copied in two passes lost its newest record of votes. | fixed |
-| [126](bug-126-replaced-relay-blocks.md) | A running validator went on writing relay blocks into files that had been replaced. | fixed |
-| [127](bug-127-removed-record.md) | A running validator went on voting into a record that had been removed. | fixed |
-| [128](bug-128-mixed-copies.md) | An old copy of a segment in the middle of a log went unnoticed. | fixed |
-| [129](bug-129-running-time-jumps.md) | After two losses of files the running time jumped ahead, and young proofs were deleted. | fixed |
-| [130](bug-130-failed-reads.md) | A few seconds of failed reads made validators delete intact chunks. | fixed |
-| [131](bug-131-repeat-of-a-lost-file.md) | A gateway said 200 to a repeat of a block whose file it had lost. | fixed |
-| [132](bug-132-a-rivals-child.md) | `wrong-parent` was said of a parent that had no child, and became final. | fixed |
-| [133](bug-133-parked-answers.md) | One lying validator parked 16 MiB in a gateway for each request that waited for a proof. | fixed |
-| [134](bug-134-anothers-data.md) | A directory that held another validator's data was accepted. | fixed |
-| [135](bug-135-large-rules.md) | A gateway on a modest link never got rules with a large module. | fixed |
-| [136](bug-136-ready-without-a-disk.md) | A gateway whose disk was full or gone said that it was ready. | fixed |
-| [137](bug-137-damaged-block-file.md) | The payments producer paid twice if the file of a cut-off block was damaged. | fixed |
-| [138](bug-138-expired-with-a-proof.md) | A gateway called a block "expired" although a proof showed its end. | fixed |
-| [139](bug-139-invalid-held-parent.md) | After a lost disk, a post on an invalid parent was told to try again. | fixed |
-| [140](bug-140-stray-files.md) | One foreign file in a store's folder stopped a validator. | fixed |
-| [141](bug-141-init-ignores-the-environment.md) | `lattice init` founded another directory than the validator used. | fixed |
-| [142](bug-142-devnet-keeps-old-rules.md) | A resumed devnet ran other rules than it was given. | fixed |
-| [143](bug-143-unreadable-record.md) | A start during a few seconds of failed reads destroyed an intact record of votes. | fixed |
-| [144](bug-144-formats-without-versions.md) | Chunks in an older format were taken for missing, and nothing said so. | fixed |
-| [145](bug-145-space-freed-late.md) | The space of expired chunks was freed late. | fixed |
-| [146](bug-146-deadlines-of-another-clock.md) | A backup that was copied over a newer disk made young blocks expire. | fixed |
-| [147](bug-147-writes-into-a-damaged-segment.md) | After eight rescues, confirmed writes went into a damaged segment. | fixed |
-| [148](bug-148-a-busy-store-never-looks.md) | A store that was never idle missed removed files. | fixed |
-| [149](bug-149-kept-for-the-disks-age.md) | After failed reads at a start, chunks stayed for the disk's whole former age. | fixed |
-| [152](bug-152-replaced-snapshots.md) | One liar could keep a validator on a slow link from ever getting a snapshot. | fixed |
-| [153](bug-153-unreadable-is-unknown.md) | A saved block was called unknown while the disks could not read it. | fixed |
-| [154](bug-154-a-pull-read-the-disk-once.md) | After failed reads at a start, all validators stayed `behind` until they were restarted. | fixed |
-| [155](bug-155-padded-certificates.md) | A validator stored a liar's padded finality certificates. | fixed |
-| [157](bug-157-rules-hold-up-posts.md) | A post without a head held up all others while rules were fetched. | fixed |
-| [158](bug-158-padded-proofs.md) | A gateway kept a liar's padded proofs, and served them to every later reader. | fixed |
-| [159](bug-159-bare-errors.md) | A request that could not be parsed got no problem document. | fixed |
-| [160](bug-160-doctor-passes-a-non-voter.md) | `lattice doctor` passed a validator that was fenced or behind. | fixed |
-| [161](bug-161-devnet-inherits-settings.md) | `lattice devnet` failed if `LATTICE_DATA` was set. | fixed |
-| [164](bug-164-questions-starve-the-relay-chain.md) | Questions about the height kept a starved relay chain starved. | fixed |
-| [165](bug-165-polls-for-refused-blocks.md) | Producers' polls for refused blocks loaded an overloaded network. | fixed |
-| [173](bug-173-slow-relay-time.md) | Relay time that was ahead of the clocks ran so slowly that every chain fell behind. | fixed |
-| [174](bug-174-a-disk-mounted-late.md) | A validator overwrote a disk that was mounted after its start. | fixed |
-| [175](bug-175-a-copied-devnet.md) | A copied devnet ran on the original's disks. | fixed |
-| [176](bug-176-restored-ledger.md) | A payments ledger from a backup paid twice, and could lose the state of its chain. | fixed |
-| [177](bug-177-unreported-transfer.md) | The payments producer paid twice if it was stopped between saving the ledger and reporting. | fixed |
-| [178](bug-178-a-strangers-file-in-the-queue.md) | A foreign file in a gateway's queue stopped it, and its advice deleted the queue. | fixed |
-| [179](bug-179-a-distant-validators-entries.md) | A distant validator's entries did not reach a busy relay chain. | fixed |
-| [180](bug-180-one-post-for-each-round.md) | A gateway takes one post of a producer for each quorum round. | fixed |
-| [181](bug-181-a-long-pause-after-an-outage.md) | Bundles got "try again" for up to a minute after all disks read again. | fixed |
-| [182](bug-182-lists-wait-after-an-outage.md) | After a long outage of reads, `chunks_missing` stayed at 1 for minutes. | fixed |
-| [183](bug-183-done-while-the-disk-is-out.md) | `chunks_missing` was 0 while the disk read nothing. | fixed |
-| [187](bug-187-far-numbers.md) | One chain's headers with far numbers cost every validator quadratic work. | fixed |
-| [188](bug-188-an-emptied-folder-has-no-owner.md) | A data directory that was emptied under its validator could be taken by another. | fixed |
-| [189](bug-189-attending-again.md) | `lattice ceremony attend`, run again, undid the moves of validators. | fixed |
-| [190](bug-190-a-disk-error-called-a-bug.md) | A disk error at the very start was reported as a bug in the program. | fixed |
-| [191](bug-191-silent-while-starting.md) | `/healthz` gave no answer while a start waited for its disk. | fixed |
-| [192](bug-192-ignored-settings.md) | A resumed devnet ignored `--retention-ms` and its other settings. | fixed |
-| [193](bug-193-many-names.md) | A stranger stalled the ceremony with many hard links to one file. | fixed |
-| [194](bug-194-a-folder-for-one-user.md) | The guide's founding steps failed for founders who are different users. | fixed |
-| [195](bug-195-a-gateways-disk-mounted-late.md) | A gateway went on using a disk that was mounted after its start. | fixed |
-| [196](bug-196-two-files-with-one-number.md) | Of two queued blocks with one number, a gateway kept only one. | fixed |
-| [197](bug-197-a-queued-sibling.md) | A gateway on an old disk handed in a sibling of its own saved block. | fixed |
-| [198](bug-198-no-room-for-saved-blocks.md) | Repair had no room for saved blocks of a slow chain, and did not end. | fixed |
-| [199](bug-199-saved-after-its-ruling.md) | Replacing disks lost an orphan that was saved again after its ruling had expired. | fixed |
-| [200](bug-200-a-queued-repeat-called-untaken.md) | A gateway answered 503 or 429 to the repeat of a queued block, and then made it final. | fixed |
-| [201](bug-201-transfers-that-move-nothing.md) | The payments producer named the wrong one of two transfers to oneself as final. | fixed |
-| [202](bug-202-the-doctors-own-threshold.md) | `lattice doctor` passed a validator for some seconds after `/readyz` had failed. | fixed |
-| [203](bug-203-a-mount-during-an-opening.md) | A disk that was mounted just while a file was opened got a stray record of votes. | fixed |
-| [204](bug-204-a-refused-start-has-written.md) | A start that refuses a relay store's version has already written to other stores. | fixed |
-| [205](bug-205-another-validator-at-the-address.md) | `lattice status`, and a doctor without the passphrase, took another validator's answer for that of a dead one. | fixed |
-| [206](bug-206-done-while-the-others-are-out.md) | A new disk said that nothing was missing while no other disk could be read. | fixed |
-| [207](bug-207-ready-is-not-repaired.md) | An operator or an orchestrator that replaced disks by `/readyz` lost every bundle. | fixed |
-| [208](bug-208-an-overtaken-cut.md) | A cut of memory that an upgrade overtook got honest validators banned. | fixed |
-| [209](bug-209-a-backups-record-of-a-drop.md) | A backup's record of a drop deleted a block that was posted again. | fixed |
-| [210](bug-210-a-late-sibling-has-expired.md) | A late sibling of an old final block gets 410 as soon as it is saved. | fixed |
-| [211](bug-211-a-rival-during-the-draft.md) | `lattice submit` turned a valid block away if a rival became final while it drafted. | fixed |
-| [212](bug-212-dispute-flood-is-slow.md) | The drill `dispute-flood` misses its p99 of 30 s. | **open** |
-| [213](bug-213-doubt-beside-a-queued-block.md) | A gateway on an old disk passed over the doubt about a saved sibling of a queued block. | fixed |
-| [214](bug-214-a-restart-forgets-an-outage.md) | A restart during an outage of reads brought `chunks_missing` to 0. | fixed |
-| [215](bug-215-the-probe-reads-the-cache.md) | The page cache hides an outage of reads, so `chunks_missing` can be 0 in one. | fixed |
-| [216](bug-216-an-idle-chains-proof.md) | The head of an idle chain became unprovable. | fixed |
-| [217](bug-217-an-upgrade-drops-a-block.md) | A default upgrade dropped an accepted block. | fixed |
-| [220](bug-220-a-vote-from-an-earlier-saving.md) | A vote from an earlier saving kept a holder from getting its chunk. | fixed |
-| [221](bug-221-a-sync-for-each-block.md) | With a short retention, a busy network fell ever further behind. | fixed |
-| [230](bug-230-a-gateways-readers.md) | A gateway's readers used up its ports and memory, and delayed its blocks. | fixed |
-| [240](bug-240-doctor-passes-closed-ports.md) | `lattice doctor` passed closed ports, and 157 checkers on three cores. | fixed |
-| [241](bug-241-init-listens-elsewhere.md) | `lattice init` did not listen where the validator's card said. | fixed |
-| [242](bug-242-ready-but-barred.md) | A gateway that could not post was ready. | fixed |
-| [243](bug-243-hidden-throttling.md) | Blocks waited 43 s for their chain's rate, and no status said so. | fixed |
-| [244](bug-244-files-as-saved.md) | A card with a byte order mark was left out of a plan, with exit status 0. | fixed |
-| [245](bug-245-error-as-old-proof.md) | `lattice verify` called a server's error a proof of version 0. | fixed |
-| [246](bug-246-variable-hides-genesis.md) | `LATTICE_GENESIS` silently replaced a validator's configured genesis. | fixed |
-| [247](bug-247-nothing-saved-behind-a-proxy.md) | Behind nginx, Caddy or Traefik no bundle over 16 KiB was saved. | fixed |
-| [248](bug-248-proxy-errors-unseen.md) | `submit` retried a proxy's 413 for ever. | fixed |
-| [255](bug-255-a-verdict-races-an-adoption.md) | A validator stopped when its verdict raced an adoption. | fixed |
-| [270](bug-270-a-starved-burst.md) | With too little CPU, accepted blocks wait over 60 s again. | fixed |
-| [280](bug-280-far-jumps.md) | Jumps through large code take longer than their fuel counts as. | fixed |
-| [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
-| [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
-| [301](bug-301-an-undone-upgrade.md) | Undoing an upgrade drops queued blocks. | fixed |
-| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | **fixed in part** |
-| [315](bug-315-failover-behind-a-balancer.md) | Behind a TCP balancer, a failover cost up to 16 minutes. | fixed |
-| [316](bug-316-a-silent-first-address.md) | A name's silent first address hid its working second one. | fixed |
-| [317](bug-317-an-outage-ends-event-sources.md) | A minute's outage ended every EventSource for good. | fixed |
-| [318](bug-318-an-unread-log.md) | A log that nobody read froze the validator. | fixed |
-| [325](bug-325-gateways-in-turns.md) | Two gateways in turns sign siblings of final blocks. | fixed |
-| [326](bug-326-a-stranded-block.md) | After a gateway's disk is lost, a block can stay `received`. | fixed |
-| [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | fixed |
-| [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | fixed |
-| [357](bug-357-unsealing-twice.md) | `change unseal` failed if it had been killed with its work done. | fixed |
-| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | fixed |
-| [359](bug-359-an-unmeasured-chain-again.md) | A backer again kept out a cheap chain that it had not measured. | fixed |
-| [360](bug-360-long-blocks-on-slow-machines.md) | On far slower machines, the chains with the longest blocks get least. | **open** |
-| [361](bug-361-a-slow-relay-chain.md) | Credits came back before a slow relay chain could show what they let in. | fixed |
-| [380](bug-380-late-lapses.md) | A block that overruns can be pending for over a minute. | **fixed in part** |
-| [381](bug-381-time-to-start.md) | A block gets more time to start than the registrar counts. | fixed |
-| [400](bug-400-an-old-queue-called-damaged.md) | A gateway called the first release's queue damaged. | fixed |
-| [440](bug-440-six-hundred-misses-its-limit.md) | The drill `six-hundred` sometimes misses its limit. | **open** |
-| [460](bug-460-no-help-after-a-replay.md) | A new disk that replayed the relay chain asked nobody for help, and rebuilt every block by itself. | fixed |
-| [500](bug-500-inherited-tip-without-a-quorum.md) | Without a quorum, a validator held back an inherited tip's proof. | fixed |
-| [501](bug-501-too-late-to-join.md) | An absent validator could not join once the old ones were off. | fixed |
-| [502](bug-502-a-crossing-waited-for-denials.md) | A block could not cross until the earlier epochs had denied it. | fixed |
-| [503](bug-503-waits-across-two-changes.md) | On an overloaded host, blocks wait over 60 s across two changes of validators. | **open** |
-| [504](bug-504-an-old-id-gets-no-answer.md) | After a change of validators, a wiped gateway could give no answer for an old id. | fixed |
-| [520](bug-520-orphaned-by-a-twin.md) | A block was called orphaned because its parent's twin was final. | fixed |
-| [521](bug-521-no-record-while-a-holder-is-paused.md) | A new disk was done without a saved block whose other holders were too slow to make its record. | fixed |
-| [540](bug-540-two-half-hours.md) | A client could be told "saved" of a block with less than a day left. | fixed |
-| [541](bug-541-a-stall-ends-the-wait.md) | A stall ended the wait of an order. | fixed |
-| [542](bug-542-a-stall-that-is-run-through.md) | Validators that ran through a stall voted for its whole length before the votes from before it had lapsed. | fixed |
-| [560](bug-560-a-thousand-short-of-cpu.md) | A thousand validators that are short of CPU fall behind under attack. | **open** |
-| [600](bug-600-the-same-silent-peer.md) | A validator that was catching up waited ever longer for the same silent peer. | fixed |
-| [601](bug-601-an-overwritten-vote.md) | A mended forger's next vote replaced the one that a bare quorum needed. | fixed |
-| [620](bug-620-a-tiny-hand-in-waits.md) | On slow machines, a tiny block waited behind costly hand-ins. | fixed |
-| [640](bug-640-a-forged-snapshot-panics.md) | A forged snapshot could stop a validator that was catching up. | fixed |
-| [641](bug-641-lists-of-junk.md) | A producer and one liar could keep a new disk from being done for hours. | fixed |
-| [660](bug-660-received-with-a-final-twin.md) | Just after a start, a gateway called a block `received` whose twin was final. | fixed |
-| [720](bug-720-a-stall-of-over-a-day.md) | After a stall of over a day, a block could be included whose chunks were gone. | fixed |
-| [740](bug-740-an-unwanted-mailbox.md) | A producer could give any chain a mailbox. | fixed |
-| [741](bug-741-a-sudden-slowing-in-a-hurry.md) | The patience learned only from blocks that came in time, so quick liars kept it too short. | **open** |
-| [742](bug-742-retirement-deleted-too-much.md) | A retiring validator deleted whatever else was in its folder. | fixed |
-| [743](bug-743-no-stage-in-the-first-release.md) | After a carry-over, no old block had a status. | fixed |
-| [744](bug-744-a-liar-hides-moves.md) | One liar could hide every move from a client. | fixed |
-| [745](bug-745-liars-on-starved-hosts.md) | On hosts that are short of CPU, stalling leaders cost more. | **open** |
-| [746](bug-746-a-cut-list-denies.md) | One chain's flood could push another chain's stored block off the lists that a new disk goes by. | fixed |
-| [760](bug-760-change-status-after-moves.md) | `lattice change status` did not follow moves. | fixed |
-| [761](bug-761-the-last-to-move.md) | An operator's commands lose the network once everybody has moved. | fixed |
-| [762](bug-762-slow-backers.md) | The case `slow_backers` demanded what the protocol forbids. | fixed |
-| [780](bug-780-the-long-tier.md) | The long tier has not passed as a whole. | **open** |
-| [790](bug-790-a-day-of-26-hours.md) | The doctor passed a disk that was too small. | fixed |
-| [810](bug-810-chunks-that-came-back.md) | Chunks that a start could not read never got a held record, so replacing disks lost their blocks. | fixed |
-| [840](bug-840-a-lookup-ends-too-soon.md) | A validator crashed at its start, in the C library. | fixed |
-| [850](bug-850-a-lost-refusal.md) | A refusal was lost if its socket could not take it at once. | fixed |
-| [851](bug-851-a-queue-leaves-at-once.md) | After a spell of refusals, a queue of large blocks filled its producer's own link with copies. | **fixed in part** |
-| [852](bug-852-uploads-outlive-their-use.md) | Uploads to added backers went on after their block was saved, and delayed the next. | fixed |
-| [853](bug-853-an-outages-backlog.md) | The drill `second-crash` misses its limit of 10 s on recovery. | **open** |
-| [860](bug-860-tiny-hand-ins-starve-others.md) | Tiny hand-ins starved every other one. | fixed |
-| [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
-| [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | fixed |
-| [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **fixed in part** |
-| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
-| [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
-| [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
-| [900](bug-900-a-restored-chunk-left-unlisted.md) | A new disk could restore a listed chunk and leave it out of its own list. | fixed |
-| [901](bug-901-spared-chains-were-not-fetched.md) | In a large network, a spared chain's block was not fetched until the costly chains' queue had reached it. | fixed |
-| [902](bug-902-waits-for-large-blocks.md) | The first cure for thin links let four liars delay each large block of a queue again. | fixed |
-| [903](bug-903-a-hold-without-an-end.md) | The second cure for thin links would have slowed a quick chain of large blocks for good. | fixed |
-| [1001](bug-1001-a-backup-hid-the-queue.md) | A backup that was copied over a gateway's folder hid its queue. | fixed |
-| [1002](bug-1002-queued-mail.md) | A gateway that returned after two days deleted the last copies of final messages. | fixed |
-| [1003](bug-1003-foreign-mail.md) | A gateway did not keep the messages of another producer's block. | fixed |
-| [1004](bug-1004-a-merge-destroyed-blocks.md) | The repair of an archive overwrote sound blocks. | fixed |
-| [1005](bug-1005-lower-cap.md) | After a change had lowered the cap on bundles, larger final blocks were never repaired. | fixed |
-| [1006](bug-1006-asleep-through-four-changes.md) | A gateway that slept through four changes never started. | fixed |
-| [1007](bug-1007-imported-proof.md) | An import got 200 and threw its proof away. | fixed |
-| [1008](bug-1008-given-up-while-unreadable.md) | Repair gave a stored block up while one file of a peer could not be read. | fixed |
-| [1009](bug-1009-old-copy-asks-for-lists.md) | A validator on an old copy said 0 without a block that it had stored. | fixed |
-| [1010](bug-1010-an-old-epoch-moves.md) | An old epoch was lost when its validators moved. | fixed |
-| [1011](bug-1011-wrong-payee.md) | `sync` called a transfer final that was never made. | fixed |
-| [1012](bug-1012-final-bundle-called-refused.md) | A bundle that is final is called refused or expired. | fixed |
-| [1013](bug-1013-final-repeat-called-untaken.md) | In an outage, the repeat of a final block's post is called not taken. | fixed |
-| [1014](bug-1014-an-archive-gave-up.md) | After a long stop, an archive denied blocks that it held. | fixed |
-| [1015](bug-1015-an-upgrade-like-it.md) | `chain upgrade --from` exited with 0 although its order had lost. | fixed |
-| [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
-| [1017](bug-1017-stage-denies-old-block.md) | After a change, the stage of a final block is denied. | fixed |
-| [1018](bug-1018-unread-mail.md) | The inbox and `receive` said that no message waits while payments did. | fixed |
-| [1019](bug-1019-a-rejected-order-comes-back.md) | A rejected order took effect later. | **fixed in part** |
-| [1020](bug-1020-sibling-of-a-final-block.md) | A distant gateway signed a sibling of a final block. | fixed |
-| [1021](bug-1021-lost-approvals.md) | After 9 s without packets, chains stopped becoming final. | fixed |
-| [1022](bug-1022-a-cut-of-time.md) | An order cut a block's time, and the chain stopped behind its queue. | fixed |
-| [1023](bug-1023-a-cold-gateway.md) | A gateway without compiled rules signed a block that was too slow. | fixed |
-| [1024](bug-1024-raised-mean.md) | A chain stayed stopped after its reservation was raised. | fixed |
-| [1025](bug-1025-hung-worker.md) | One hung worker stopped a gateway without end. | fixed |
-| [1026](bug-1026-backlog.md) | A backlog of payments stopped `receive` for good. | fixed |
-| [1027](bug-1027-no-withdrawal.md) | `join` gave up and left its endorsement. | fixed |
-| [1028](bug-1028-ports-in-use.md) | A plan gave out the ports of an epoch that still ran. | fixed |
-| [1029](bug-1029-rejoin-without-records.md) | `init --rejoin` took a genesis on which no validator starts. | fixed |
-| [1030](bug-1030-no-workers.md) | A validator that could check no block looked healthy. | fixed |
-| [1031](bug-1031-a-folder-that-hangs.md) | Blocks waited for the folder of compiled code. | fixed |
-| [1032](bug-1032-a-new-authority.md) | A running gateway never learned of a new authority. | fixed |
-| [1033](bug-1033-bundle-as-order.md) | A worker read a producer's bundle as its next order. | fixed |
-| [1140](bug-1140-unseal-drops-a-queue.md) | `change unseal` drops queued blocks. | fixed |
-| [1141](bug-1141-stale-terms.md) | A carry-over lifts a suspension. | fixed |
-| [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | fixed |
-| [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | fixed |
-| [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | fixed |
-| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **fixed in part** |
-| [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **fixed in part** |
-| [1152](bug-1152-a-fetch-for-every-view.md) | A validator that returns opens a fetch for every view that it missed. | fixed |
-| [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
-| [1161](bug-1161-a-twins-children.md) | A twin's children were called orphans. | fixed |
-| [1162](bug-1162-sync-without-a-proof.md) | `sync` could not pass a block that the archive held without a proof. | fixed |
-| [1163](bug-1163-an-archived-twin.md) | An archive denied a bundle that it held under another id. | fixed |
-| [1164](bug-1164-import-not-on-disk.md) | The repeat of an import got 200 while nothing was on disk. | fixed |
-| [1165](bug-1165-the-same-body.md) | A repeat with another envelope was called expired. | fixed |
-| [1166](bug-1166-silent-partner.md) | An idle partner that had never paid stayed `uncertain`. | fixed |
-| [1167](bug-1167-backup-over-mailbox.md) | A backup replaced the chain's mailbox with an older one. | fixed |
-| [1168](bug-1168-a-repeat-on-a-twin.md) | A repeat on a twin's old id was called untaken. | fixed |
-| [1170](bug-1170-an-import-gave-up.md) | An import gave up bundles that validators had. | fixed |
-| [1171](bug-1171-a-late-restore.md) | A late restore deleted queued blocks above the tip. | fixed |
-| [1172](bug-1172-a-cut-like-it.md) | `chain limits --from` exited with 0 although its order lost. | fixed |
-| [1173](bug-1173-join-after-an-install.md) | A `join` whose program was installed anew ended at a lapse. | fixed |
-| [1174](bug-1174-a-token-in-a-refused-folder.md) | A refused start wrote its token. | fixed |
-| [1175](bug-1175-an-import-lost-ancestors.md) | One damaged bundle made an import lose its ancestors. | fixed |
-| [1176](bug-1176-a-restore-overwrote-a-block.md) | Restoring a backup overwrote a sound queued block. | fixed |
-| [1177](bug-1177-a-restore-revived-a-token.md) | Restoring a backup brought back a replaced token. | fixed |
-| [1180](bug-1180-a-false-twin.md) | A dropped block's child was called final. | fixed |
-| [1181](bug-1181-an-import-kept-an-old-mailbox.md) | An import kept an older mailbox. | fixed |
-| [1182](bug-1182-a-gap-in-a-crossing-queue.md) | A damaged file in a backup lost the queue above it. | fixed |
-| [1183](bug-1183-an-import-skipped-letters.md) | An import skipped the letters of a chain called "import…". | fixed |
-| [1184](bug-1184-an-import-lost-twins.md) | An import lost the old ids of twins. | fixed |
-| [1185](bug-1185-a-move-in-a-private-mesh.md) | `lattice move` refused a move within a private mesh. | fixed |
-| [1186](bug-1186-left-behind-by-id.md) | Servers still call a block final that a carry-over left behind. | fixed |
-| [1190](bug-1190-no-repeats-under-overload.md) | Validators that woke late never repeated a lost approval. | fixed |
-| [1200](bug-1200-damage-that-nobody-read.md) | An archive found damage only when a file was read. | fixed |
-| [1220](bug-1220-idle-mailbox.md) | A chain ends if its gateway loses its disk after an idle day. | fixed |
-| [1221](bug-1221-output-over-a-key.md) | A command's output could replace a key or a ledger. | fixed |
-| [1222](bug-1222-letters-at-a-crossing.md) | A crossing deleted a final block whose letters were only in memory. | fixed |
-| [1223](bug-1223-stored-in-an-earlier-epoch.md) | A new disk did not take up what an earlier epoch had stored. | fixed |
-| [1240](bug-1240-gateway-signs-for-anybody.md) | By default a gateway signs for anybody behind a proxy, and any web page reads it. | fixed |
-| [1260](bug-1260-stored-twice.md) | A new disk left a block that was stored twice out of its own list. | fixed |
-| [1261](bug-1261-lists-that-were-cut.md) | A list of unrecorded chunks that was cut to its limit denied the stored blocks that it left out. | fixed |
-| [1280](bug-1280-limits-of-a-slowed-chain.md) | `chain limits` called a good order incomplete. | fixed |
-| [1281](bug-1281-a-discounted-time.md) | `chain check` gave a discounted time as the true one. | fixed |
-| [1300](bug-1300-unreachable-successor.md) | A change completed although clients could not reach the new validators. | fixed |
-| [1301](bug-1301-a-seal-drops-a-queue.md) | A seal dropped the queue of a gateway that still ran. | **fixed in part** |
-| [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | **fixed in part** |
-| [1321](bug-1321-too-little-link.md) | With a third of the link that the load needs, accepted blocks wait over 60 s. | **fixed in part** |
-| [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
-| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **open** |
-| [1342](bug-1342-doubt-after-a-restart.md) | A short outage left a repeated post in doubt. | fixed |
-| [1360](bug-1360-outbox-order.md) | The outbox read its files in the order of blocks. | fixed |
-| [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
-| [1362](bug-1362-busy-partner.md) | A busy partner kept `receive` from taking the payments of others. | fixed |
-| [1363](bug-1363-half-proven-mail.md) | One lost message held back a block's letters to other chains. | fixed |
-| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **fixed in part** |
-| [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | fixed |
-| [1410](bug-1410-an-orphan-revived.md) | A change of validators made an orphan's bundle final. | fixed |
-| [1411](bug-1411-a-live-backup.md) | A backup of a running gateway hid a block's letters. | fixed |
-| [1412](bug-1412-a-mailbox-denied.md) | An idle chain's mailbox is denied just after a change. | fixed |
-| [1413](bug-1413-an-idle-tip-denied.md) | A new disk denies an idle chain's newest block for a second. | fixed |
-| [1500](bug-1500-an-unread-tip-expired.md) | An outage of reads deleted an idle tip's proof. | fixed |
-| [1501](bug-1501-heirlooms-uncounted.md) | `chunks_missing` was 0 without the inherited proofs. | fixed |
-| [1502](bug-1502-mailboxes-after-moves.md) | No mailbox was repaired once all validators had moved. | fixed |
-| [1520](bug-1520-orphaned-then-final.md) | A gateway called a block orphaned, and then final. | fixed |
-| [1521](bug-1521-a-twins-child.md) | A post on the old id of a live block got 409. | fixed |
-| [1522](bug-1522-a-crossing-forgot-the-tip.md) | After a change of validators, the repeat of a final block was called not taken. | fixed |
-| [1523](bug-1523-an-unfetched-partner.md) | `receive` said that no message waits, at a gateway that fetches none. | fixed |
-| [1524](bug-1524-a-repeat-with-mail.md) | A body that was prepared and posted again got 409. | fixed |
-| [1525](bug-1525-a-stale-inbox.md) | The inbox missed messages that were final. | fixed |
-| [1526](bug-1526-a-final-repeat.md) | After a failover, the repeat of a final bundle got 409. | fixed |
-| [1527](bug-1527-posts-held-up-a-crossing.md) | Posts kept a gateway from following a change of validators. | fixed |
-| [1528](bug-1528-a-message-before-a-lost-one.md) | A kept message could not be taken after a change of validators. | **fixed in part** |
-| [1529](bug-1529-too-old-and-revived.md) | A restart revived a block that was dropped as too old. | fixed |
-| [1540](bug-1540-a-second-join.md) | A second `change join` deleted the running validator's genesis. | fixed |
-| [1541](bug-1541-an-interrupted-import.md) | A gateway that was killed during an import never started again. | fixed |
-| [1542](bug-1542-below-a-lone-proof.md) | An archive gave up the blocks below a lone proof. | fixed |
-| [1543](bug-1543-an-import-forgot-old-ids.md) | An import left out the old ids of an earlier epoch's backup. | fixed |
-| [1544](bug-1544-a-damaged-genesis.md) | A backup did not mend a gateway's genesis or owner. | fixed |
-| [1545](bug-1545-a-bad-sector-in-an-archive.md) | An archive never fetched a block again that had a bad sector. | fixed |
-| [1546](bug-1546-an-old-epoch-cannot-call.md) | An old epoch that cannot call the new one never retires. | fixed |
-| [1547](bug-1547-a-foreign-backup.md) | Importing another chain's mail deleted untaken messages. | fixed |
-| [1548](bug-1548-a-mailbox-of-a-retired-epoch.md) | `chunks_missing` never became 0 after an upgrade. | fixed |
-| [1549](bug-1549-a-successor-that-nobody-finds.md) | A change completed although no client could find the new validators. | fixed |
-| [1550](bug-1550-a-carried-tip-without-a-header.md) | A carried-over idle chain could make no block under rules with messages. | fixed |
-| [1551](bug-1551-https-takes-a-serving-port.md) | A plan that turned HTTPS on took the running validator's port. | fixed |
-| [1560](bug-1560-limits-twice.md) | A second `chain limits` on a slowed chain was called incomplete. | fixed |
-| [1561](bug-1561-a-discounted-time-again.md) | `chain check` still printed a discounted time. | fixed |
-| [1562](bug-1562-a-gateway-without-workers.md) | A gateway that could start no worker stayed ready. | fixed |
-| [1563](bug-1563-a-removed-authority.md) | A removed authority stayed believed. | fixed |
-| [1570](bug-1570-a-rejected-upgrade-dropped-a-queue.md) | A rejected `chain upgrade --from` dropped queued blocks. | fixed |
-| [1571](bug-1571-a-block-freed-no-room.md) | After new limits, a block freed no room. | fixed |
-| [1572](bug-1572-replaced-rules-came-back.md) | A replaced module came back after 16 blocks under the new one. | **fixed in part** |
-| [1573](bug-1573-a-long-queue-after-a-change.md) | After a change of validators, an upgrade dropped the end of a long queue. | **fixed in part** |
-| [1574](bug-1574-an-overrun-quota.md) | An owner overran its module quota. | fixed |
-| [1575](bug-1575-a-named-start-floated.md) | A drop brought an upgrade before the block that its owner named. | fixed |
-| [1576](bug-1576-an-urgent-upgrade-was-rejected.md) | An urgent upgrade to a large module was rejected. | fixed |
-| [1580](bug-1580-final-bodies-orphaned.md) | After a failover, blocks whose bodies were final were called orphaned. | fixed |
-| [1581](bug-1581-a-gap-and-the-rate.md) | The limit on the queue refused the lost block that it waited for. | fixed |
-| [1582](bug-1582-another-networks-mail.md) | A backup of another network's mail was imported. | fixed |
-| [1583](bug-1583-two-damaged-blocks.md) | With two damaged blocks in a row, a gateway signed a sibling of the first. | fixed |
-| [1584](bug-1584-a-damaged-block-in-a-backup.md) | An import did not keep a damaged block's place. | fixed |
-| [1585](bug-1585-heavy-blocks-and-the-burst.md) | Blocks above their chain's mean still waited over a minute. | fixed |
-| [1586](bug-1586-prepare-by-new-rules.md) | A standby's `/prepare` refused a stored body that then became final. | fixed |
-| [1587](bug-1587-another-envelope.md) | A post got 200 for the same body with other messages. | fixed |
-| [1588](bug-1588-the-inbox-of-all.md) | With `--senders all`, the inbox left out a final message in an outage. | fixed |
-| [1589](bug-1589-an-expired-twin.md) | Once a proof had expired, a post on the old id of the final tip got 409. | fixed |
-| [1590](bug-1590-ready-without-mailboxes.md) | `/readyz` passed without the idle chains' mailboxes. | fixed |
-| [1591](bug-1591-refusals-held-connections.md) | Refused reads held every connection of their address. | fixed |
-| [1600](bug-1600-a-trial-holds-up-a-change.md) | A trial holds up a change of validators. | **fixed in part** |
-| [1601](bug-1601-a-valid-block-lapses.md) | A valid block that overruns its time loses its place. | **open** |
-| [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **fixed in part** |
-| [1620](bug-1620-a-damaged-queued-block.md) | One damaged queued block kept a gateway from starting. | fixed |
-| [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | fixed |
-| [1622](bug-1622-refused-by-new-rules.md) | A standby refused a bundle that then became final. | **fixed in part** |
-| [1623](bug-1623-an-import-skipped-files.md) | An archive's import passed over files that it could not read. | fixed |
-| [1624](bug-1624-a-damaged-letter.md) | A repeated import got 200 and left a damaged letter on disk. | fixed |
-| [1625](bug-1625-holes-in-a-restore.md) | Five holes in the restoring of a gateway's backup. | fixed |
-| [1626](bug-1626-a-slow-block-after-a-restart.md) | A restarted gateway built on a block that it had dropped as too slow. | fixed |
-| [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | fixed |
-| [1628](bug-1628-a-token-for-all.md) | A gateway accepted a token file that any user could read. | fixed |
-| [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waited for another chain's. | **fixed in part** |
-| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **fixed in part** |
-| [1640](bug-1640-an-old-orphan.md) | A liar could have an earlier epoch's orphan called `received`. | fixed |
-| [1641](bug-1641-status-in-an-outage.md) | `lattice status` printed an age from before its wait, and a gateway advised a risk. | fixed |
-| [1642](bug-1642-a-flood-of-posts.md) | Nothing limited the rate of posts. | **fixed in part** |
-| [1644](bug-1644-a-saved-mesh-address.md) | `change status --save` wrote a mover's loopback address. | fixed |
-| [1645](bug-1645-a-lapse-undoes-edits.md) | A lapse undid the edits of a configuration. | fixed |
-| [1646](bug-1646-a-plan-for-a-closed-epoch.md) | `ceremony plan --follows` took a closed epoch. | fixed |
-| [1647](bug-1647-the-doctors-compiler.md) | The doctor judged the compiler by its own process. | fixed |
-| [1648](bug-1648-signals-with-edited-urls.md) | Signals carried the URLs of an edited genesis. | fixed |
-| [1649](bug-1649-a-leavers-endorsement.md) | A leaver's `join` failed and left its endorsement. | fixed |
-| [1660](bug-1660-a-pending-block-without-room.md) | Repair said 0 without a pending block that had found no room. | fixed |
-| [1661](bug-1661-a-chunk-without-chains.md) | A network without chains had a chunk to restore. | fixed |
-| [1662](bug-1662-help-without-end.md) | One liar could keep 50 Mbit/s of every validator busy for good. | fixed |
-| [1664](bug-1664-no-thread-left.md) | A validator ended if its host could start no thread. | fixed |
-| [1665](bug-1665-down-at-retirement.md) | A validator that was down at retirement never ended. | **fixed in part** |
-| [1666](bug-1666-repair-yields-to-checks.md) | Under overload, the repair of a saved block waits up to 55 s longer. | **open** |
-| [1667](bug-1667-repair-on-a-thin-link.md) | On a thin link, repair gave up on chunks that were on their way. | fixed |
-| [1668](bug-1668-a-trial-without-chunks.md) | New disks in turn could leave a trial without chunks. | fixed |
-| [1680](bug-1680-a-fast-chain-never-catches-up.md) | After an outage, a fast chain that is far from its backers never catches up. | fixed |
-| [1700](bug-1700-a-watch-ends-at-a-change.md) | `lattice watch` exited with 1 when the validators changed. | fixed |
-| [1701](bug-1701-a-doctor-under-faults.md) | The doctor passed failing reads and stopped workers, and hung on a stalled disk. | fixed |
-| [1702](bug-1702-one-key-in-two-files.md) | `join` founded a validator again with another file of the same key. | fixed |
-| [1703](bug-1703-a-join-finds-its-own-port.md) | Just after a kill, `join` found its own port in use. | fixed |
-| [1704](bug-1704-a-message-in-flight.md) | `change withdraw` and `move` exited with 0 while an earlier message could still undo them. | fixed |
-| [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | fixed |
-| [1720](bug-1720-a-drill-switched-off-too-soon.md) | A drill blamed honest validators when an epoch retired. | fixed |
-| [1721](bug-1721-memory-that-seemed-to-leak.md) | A calm validator's memory kept growing. | fixed |
-| [1722](bug-1722-a-stamp-outside-the-root.md) | The state's root leaves out a field that a rule reads. | **fixed in part** |
-| [1740](bug-1740-remembered-moves.md) | A gateway's remembered moves overrode a current genesis. | fixed |
-| [1741](bug-1741-old-moves-replayed.md) | A liar's replay of old moves sent a gateway to dead addresses. | fixed |
-| [1742](bug-1742-moves-after-a-restore.md) | A restored gateway called the validators before it recalled their moves. | fixed |
-| [1743](bug-1743-moves-after-a-crossing.md) | A gateway that had crossed did not ask the old validators for moves. | fixed |
-| [1790](bug-1790-posts-behind-a-distant-quorum.md) | A quick producer falls behind a distant quorum. | **open** |
-| [1800](bug-1800-a-change-set-relay-time-back.md) | A change of validators set relay time back, and chains with messages stopped. | fixed |
-| [1801](bug-1801-heirlooms-were-never-checked.md) | A running validator never checked its inherited proofs. | fixed |
-| [1802](bug-1802-no-mailbox-while-a-chain-is-away.md) | No mailbox was kept while any chain was away. | fixed |
-| [1803](bug-1803-no-receipt.md) | An epoch without its receipt never retired. | fixed |
-| [1820](bug-1820-payments-and-authorities.md) | `lattice-payments` ignored `LATTICE_CA_FILE`. | fixed |
-| [1821](bug-1821-twins-with-other-heads.md) | After an upgrade and a change of validators, a final bundle was called orphaned. | fixed |
-| [1822](bug-1822-twins-with-envelopes.md) | After the upgrade that turns messages on, final bodies were called refused. | fixed |
-| [1823](bug-1823-a-stale-outbox.md) | The outbox missed messages that were final when it was asked. | fixed |
-| [1824](bug-1824-a-restart-forgot-the-burst.md) | A restarted gateway forgot that its burst was spent. | fixed |
-| [1825](bug-1825-twins-with-other-parts.md) | A final bundle was called refused if its head depends on its parts. | fixed |
-| [1826](bug-1826-a-receipt-had-many-spellings.md) | A receipt passed with added members in its proof. | fixed |
-| [1827](bug-1827-a-twin-during-a-post.md) | A post got 409 if its bundle became final behind a twin meanwhile. | fixed |
-| [1828](bug-1828-expired-behind-a-twin.md) | In a later epoch, blocks behind a twin were called expired at once. | fixed |
-| [1829](bug-1829-a-lapsed-block-was-rebuilt.md) | A restarted gateway took up a lapsed block, and refused its replacement. | fixed |
-| [1840](bug-1840-an-alerts-advice.md) | An alert advised the copy that destroys an archive's blocks. | fixed |
-| [1841](bug-1841-a-late-archive-disk.md) | A gateway whose archive's disk was mounted late archived nothing. | fixed |
-| [1843](bug-1843-a-bundle-taken-for-a-ledger.md) | `fetch --out` took its own bundle for a ledger. | fixed |
-| [1844](bug-1844-a-cut-of-memory-stopped-the-seal.md) | One owner's scheduled cut of memory kept `change seal` from ending. | fixed |
-| [1845](bug-1845-a-repeated-accept.md) | A repeated `change accept` ignored other options. | fixed |
-| [1846](bug-1846-an-inner-archive.md) | A backup did not mend an archive inside the data directory. | fixed |
-| [1847](bug-1847-changed-digits.md) | A backup mended no changed digit in a genesis, an owner or the twins. | fixed |
-| [1850](bug-1850-no-line-after-a-crossing.md) | After a change of validators, two lost files let a sibling in. | fixed |
-| [1851](bug-1851-past-a-deadline.md) | A standby's `/prepare` refused a stored body whose deadline had passed. | fixed |
-| [1852](bug-1852-a-lost-block-after-an-upgrade.md) | After an upgrade, a lost block could not be posted again. | fixed |
-| [1853](bug-1853-stored-behind-a-twin.md) | A standby refused the second of two stored blocks. | fixed |
-| [1854](bug-1854-two-takes-at-once.md) | A waiting post got 200 for a twin that took other messages. | fixed |
-| [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
-| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **open** |
-| [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | fixed |
-| [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | fixed |
-| [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
-| [1860](bug-1860-an-archive-in-a-mount-point.md) | A gateway began a new archive in the mount point of an absent disk. | fixed |
-| [1861](bug-1861-an-import-in-an-outage.md) | A true backup of `mail` was left out if the start met an outage. | fixed |
-| [1862](bug-1862-messages-of-an-imported-archive.md) | The messages of an imported archive were called lost until a second restart. | fixed |
-| [1863](bug-1863-messages-behind-a-gap.md) | A long gap in the archive hid the untaken messages before it. | fixed |
-| [1864](bug-1864-lost-before-it-looked.md) | The outbox called messages lost before it had looked in the archive. | fixed |
-| [1865](bug-1865-a-backup-of-a-later-epoch.md) | A gateway imported a later epoch's backup, and then called its own data another's. | fixed |
-| [1866](bug-1866-messages-below-the-tip.md) | A standby's outbox missed the messages of blocks below the tip. | fixed |
-| [1867](bug-1867-silent-left-addresses.md) | Silent left addresses kept a command in a closed epoch. | fixed |
-| [1870](bug-1870-a-shared-ledger.md) | `--out` destroyed a ledger that its group may read. | fixed |
-| [1871](bug-1871-a-distant-cut.md) | A cut of the bundles with a distant `--from` stalled the blocks before it. | fixed |
-| [1872](bug-1872-a-gateway-without-threads.md) | A gateway whose host had no thread ended at a change of validators. | fixed |
-| [1873](bug-1873-a-short-trial-got-no-worker.md) | A short trial got its seat beside a long one, but almost no worker. | fixed |
-| [1880](bug-1880-a-rebuild-asked-old-validators.md) | A starting gateway asked the old validators about its present blocks. | fixed |
-| [1881](bug-1881-an-ended-twin-ignored-wishes.md) | A repeat got 200 for a twin with another `take`. | fixed |
-| [1882](bug-1882-a-rival-like-an-envelope.md) | On a chain without mail, a rival that looks like an envelope gets `wrong-mail`. | fixed |
-| [1883](bug-1883-an-emptied-inner-archive.md) | A backup without its inner archive's files is never done. | fixed |
-| [1884](bug-1884-an-inner-archives-owner.md) | A backup does not mend an inner archive's owner. | fixed |
-| [1885](bug-1885-an-orphan-with-the-winners-body.md) | An orphan was called expired if the winning line had its body. | fixed |
-| [1886](bug-1886-an-archive-and-a-first-id.md) | An archive calls a final id dropped. | fixed |
-| [1890](bug-1890-a-kept-mean.md) | A mean bundle that was kept for a cut held back a later raise. | fixed |
-| [1891](bug-1891-a-failed-import-counted.md) | A message was called lost after an archive's import had failed. | fixed |
-| [1892](bug-1892-other-mount-points.md) | A gateway still began an archive in a mount point. | fixed |
-| [1893](bug-1893-a-genesis-only-in-memory.md) | A restored gateway forgets the later epoch. | fixed |
-| [1900](bug-1900-a-registration-in-force-called-rejected.md) | A registration that had taken effect was called rejected. | fixed |
-| [1901](bug-1901-modules-above-a-cut-quota.md) | `join` endorsed a plan whose room for modules was too small. | fixed |
-| [1920](bug-1920-each-post-waited.md) | In a long outage, each post in doubt waited 20 s. | fixed |
-| [1921](bug-1921-refused-in-an-outage.md) | In an outage, a queued rival refused a body that might be final. | fixed |
-| [1922](bug-1922-a-passing-failure-to-compile.md) | A passing failure to compile was believed for ten minutes. | fixed |
-| [1923](bug-1923-an-impossible-stand-in.md) | A test of orders failed now and then under load. | fixed |
-| [1924](bug-1924-a-half-spread-block.md) | A half-spread block holds up a gateway that has lost it. | **open** |
-| [1925](bug-1925-a-first-id-comes-back.md) | A block that got its first id back stood for its dropped twin. | fixed |
-| [1940](bug-1940-a-validators-old-moves.md) | A validator's file of moves overrode a current genesis. | fixed |
-| [1941](bug-1941-an-import-mends-too-little.md) | An import did not mend files that were no text or could not be read. | fixed |
-| [1942](bug-1942-damaged-twins.md) | A damaged list of twins stopped a gateway's start. | fixed |
-| [1943](bug-1943-a-backups-damaged-owner.md) | A damaged owner or genesis in a backup blocked the whole import. | fixed |
-| [1944](bug-1944-a-closed-epoch-is-never-ready.md) | A closed epoch's validator never passed `/readyz`. | fixed |
-| [1945](bug-1945-no-alert-for-slow-chains.md) | No alert saw the waits of chains with slow checks. | fixed |
-| [1946](bug-1946-alerts-missed-losses.md) | The alerts on damage and repair left some data out. | fixed |
-| [1947](bug-1947-an-absent-archive-denies.md) | While an archive's disk was away, its old blocks got 410. | fixed |
-| [1960](bug-1960-a-removed-mailbox.md) | A removed mailbox went unnoticed for up to an hour. | fixed |
-| [1961](bug-1961-unread-heirlooms.md) | Inherited proofs that a start could not read were forgotten. | fixed |
-| [1962](bug-1962-lost-by-peers-alone.md) | A proof counted as lost while the old validators had it. | fixed |
-| [1963](bug-1963-a-restart-made-a-new-disk-ready.md) | A restart made a new disk ready without its mailboxes. | fixed |
-| [1964](bug-1964-a-slowed-chains-strays.md) | A gateway took up only part of a slowed chain's strays. | fixed |
-| [1965](bug-1965-a-block-fetched-for-ever.md) | A validator far behind read and dropped one relay block without end. | fixed |
-| [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
-| [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
-| [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
-| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | **open** |
-| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | **open** |
-| [2002](bug-2002-a-waiting-cut-and-a-plan.md) | `join` endorsed a plan that only a waiting cut would have made fit. | fixed |
-| [2020](bug-2020-refused-for-a-queued-rival.md) | A body got `wrong-parent` for a rival that was only queued, and became final. | **fixed in part** |
-| [2021](bug-2021-a-twins-proof-and-a-losers-bundle.md) | `/letters` joined a twin's proof with the loser's bundle. | fixed |
-| [2022](bug-2022-a-repeats-stage-in-an-outage.md) | In an outage, a repeat got 200 with a stage that was out of date. | **fixed in part** |
-| [2023](bug-2023-an-old-count-of-taken-messages.md) | After a restart, an earlier parent's inbox counted too few messages. | fixed |
-| [2024](bug-2024-two-verifiers-and-an-edited-genesis.md) | The two verifiers disagreed on edited genesis files. | fixed |
-| [2040](bug-2040-one-damaged-letter.md) | One damaged file made the outbox call all later messages lost. | fixed |
-| [2041](bug-2041-implied-mail-after-an-import.md) | After an import, messages in proofless blocks were called lost. | fixed |
-| [2042](bug-2042-mail-of-an-unfinished-restore.md) | A message was called lost while its backup was still to be read. | fixed |
-| [2043](bug-2043-lost-while-still-in-the-queue.md) | Just after a start, the outbox called messages lost that were in its own queue. | fixed |
-| [2044](bug-2044-mailboxes-of-one-name.md) | A restore left out the newer mailbox of version 2. | fixed |
-| [2045](bug-2045-a-limit-during-a-seal.md) | A limit that was ordered during a seal was undone. | fixed |
-| [2046](bug-2046-an-upgrade-during-a-seal.md) | An owner could undo a cut of memory during a seal. | fixed |
-| [2047](bug-2047-an-owners-order-lifts-a-suspension.md) | An owner's order made a carry-over lift a suspension. | fixed |
-| [2048](bug-2048-a-silent-witness-of-a-letter.md) | One paused validator held the outbox up for 90 s. | fixed |
-| [2060](bug-2060-letters-that-come-back.md) | A read while the disk was away lost letters until a restart. | fixed |
-| [2061](bug-2061-an-old-wish.md) | On a backup, a post got 200 for a block with another `take`. | fixed |
-| [2062](bug-2062-a-failed-read-strands-messages.md) | One failed read made the outbox pass over sound messages. | fixed |
-| [2063](bug-2063-an-empty-import.md) | Messages were called lost while the backup was not mounted. | fixed |
-| [2064](bug-2064-stored-on-the-parents-twin.md) | A body that was stored on its parent's twin still got `wrong-parent`. | fixed |
-| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | **fixed in part** |
-| [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
-| [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
-| [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
-| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **fixed in part** |
-| [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
-| [2080](bug-2080-a-large-module-kept-out.md) | One owner's small upgrades kept another's large module out. | fixed |
-| [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
-| [2082](bug-2082-a-mailbox-after-a-pause.md) | After a long pause, a missing mailbox was not counted. | fixed |
-| [2090](bug-2090-a-letter-for-two.md) | A file of letters that came back was deleted too early. | fixed |
-| [2091](bug-2091-a-kept-mean-after-two-cuts.md) | After two cuts, a kept mean held back a raise again. | fixed |
-| [2092](bug-2092-a-chosen-mean-fell.md) | Calling off a cut lowered a chosen mean. | fixed |
-| [2093](bug-2093-rivals-hold-the-room.md) | Rivals that wait for their refusal hold the room for uploads. | **open** |
-| [2095](bug-2095-a-cut-below-mail.md) | A cut below the least limits for mail stops a chain, despite a raise. | **open** |
-| [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
-| [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
-| [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
-| [2121](bug-2121-line-rewritten-in-place.md) | A start could destroy the ids of a queue's lost blocks. | fixed |
-| [2122](bug-2122-a-stale-heirloom.md) | An older proof passed for that of an idle chain's tip. | fixed |
-| [2140](bug-2140-two-stalls-at-a-change.md) | Two tests stalled around a change of validators. | **fixed in part** |
-| [2141](bug-2141-one-benchmark.md) | One disturbed benchmark scaled down a second of runs. | fixed |
-| [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |
-| [2160](bug-2160-scaled-runs-draw-anew.md) | The test of scaled bundles compared two different draws. | fixed |
-| [2180](bug-2180-a-shorter-queue.md) | A gateway queues fewer blocks than was promised. | **open** |
-| [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | **open** |
-| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **open** |
-| [2183](bug-2183-a-short-deep-overload.md) | In a short, deep overload a chain gets under half the mean service. | **open** |
-| [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | **open** |
+| [build-time](decisions/code/build-time.md) | The validator is compiled once and not for each caller. With other changes, a release build takes a fifth less CPU. |  |
+| [constants](decisions/code/constants.md) | Tuning belongs in one `Config`, outside the replicated state. That is only partly done. |  |
+| [rooms](decisions/code/rooms.md) | The validator is divided into rooms, and its messages stay one enum |  |
+| [two-tiers](decisions/code/two-tiers.md) | CI has two tiers, and the debug build costs a third less |  |
+
+## Consensus
+
+| file | what it says | since then |
+|---|---|---|
+| [entries](decisions/consensus/entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |  |
+| [halts](decisions/consensus/halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |  |
+| [hurried-views](decisions/consensus/hurried-views.md) | A majority's complaints end a stalled view early, where a shorter deadline was not safe |  |
+| [leaders](decisions/consensus/leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |  |
+| [relay-blocks](decisions/consensus/relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](decisions/consensus/entries.md). |  |
+| [restarts](decisions/consensus/restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. |  |
+| [engine](decisions/consensus/engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](decisions/consensus/leaders.md). |
+
+## Epochs and versions
+
+| file | what it says | since then |
+|---|---|---|
+| [carry-over](decisions/epochs-and-versions/carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
+| [changing-validators](decisions/epochs-and-versions/changing-validators.md) | A set of validators never changes: it founds a successor |  |
+| [formats](decisions/epochs-and-versions/formats.md) | Every format has a version, and another version is refused and never taken for damage. |  |
+| [switching-on-a-rule](decisions/epochs-and-versions/switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
+| [ceremony](decisions/epochs-and-versions/ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](decisions/epochs-and-versions/../aims/thresholds.md) The founders now [vote on the logs](decisions/epochs-and-versions/../../bugs/bug-87-slow-choices.md). |
+
+## Gateway
+
+| file | what it says | since then |
+|---|---|---|
+| [delivery](decisions/gateway/delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
+| [gateway-follows-proofs](decisions/gateway/gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
+| [history-and-archives](decisions/gateway/history-and-archives.md) | History, archives and receipts |  |
+| [messages](decisions/gateway/messages.md) | Messages: the receiver carries the proof |  |
+| [what-mail-removes](decisions/gateway/what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
+| [what-no-gateway-can-mend](decisions/gateway/what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
+| [hand-in](decisions/gateway/hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](decisions/gateway/delivery.md). |
+
+## Network
+
+| file | what it says | since then |
+|---|---|---|
+| [https](decisions/network/https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
+| [mesh](decisions/network/mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
+| [operating](decisions/network/operating.md) | A validator never founds an empty directory by itself, and stops at any panic. |  |
+| [proxies](decisions/network/proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
+| [quic](decisions/network/quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |  |
+| [strangers](decisions/network/strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |  |
+| [warm-mesh](decisions/network/warm-mesh.md) | A small network keeps its connections warm |  |
+| [warm-uploads](decisions/network/warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |  |
+
+## Reads
+
+| file | what it says | since then |
+|---|---|---|
+| [a-second-verifier](decisions/reads/a-second-verifier.md) | A second verifier, in JavaScript |  |
+| [answers](decisions/reads/answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |  |
+| [current-reads](decisions/reads/current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
+| [expiry](decisions/reads/expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
+| [proven-stages](decisions/reads/proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
+
+## Rules
+
+| file | what it says | since then |
+|---|---|---|
+| [blocks-in-parts](decisions/rules/blocks-in-parts.md) | Blocks in parts |  |
+| [compiled-runs](decisions/rules/compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
+| [confined-workers](decisions/rules/confined-workers.md) | Rules run in long-lived, confined processes |  |
+| [declared-time-in-the-header](decisions/rules/declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
+| [interpreter](decisions/rules/interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
+| [metered-modules](decisions/rules/metered-modules.md) | A module counts its own fuel and stack |  |
+| [orders](decisions/rules/orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
+| [executor](decisions/rules/executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](decisions/rules/interpreter.md). |
+
+## Storage
+
+| file | what it says | since then |
+|---|---|---|
+| [a-real-day](decisions/storage/a-real-day.md) | Proofs age by the relay chain's horizon, and the store's index is packed so that a day of it fits in memory. |  |
+| [peers-rebuild](decisions/storage/peers-rebuild.md) | Peers rebuild for a new disk, and they choose the order |  |
+| [retention](decisions/storage/retention.md) | Neither a second saving nor a jump of the clocks may cut a block's 24 hours short. |  |
+| [store](decisions/storage/store.md) | Data lies in append-only files and not in a database. |  |
+| [ticks-and-records](decisions/storage/ticks-and-records.md) | Ticks, a clock and a list of records on the relay chain say what is owed, in place of peers' word. |  |
+| [repair](decisions/storage/repair.md) | Repair keeps trying doubtful blocks, and waits for no single peer. | "Done" now [needs a proof](decisions/storage/../reads/answers.md). |
+
+## Testing
+
+| file | what it says | since then |
+|---|---|---|
+| [audit](decisions/testing/audit.md) | A drill believes only signatures, bytes and exit statuses. |  |
+| [emulated-links](decisions/testing/emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |  |
+| [gate](decisions/testing/gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |  |
+| [honest-drills](decisions/testing/honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
+| [mechanisms](decisions/testing/mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |  |
+| [search](decisions/testing/search.md) | The simulator searches for stalls by itself. It finds four of five planted ones, but found only one of a review's in its original form. |  |
+| [simulated-event-loop](decisions/testing/simulated-event-loop.md) | The simulator charges the event loop by counting, and plays large runs on many threads |  |
+| [simulated-scale](decisions/testing/simulated-scale.md) | The simulator charges for bytes and work, runs up to 150 validators, and counts each mechanism. |  |
+| [simulated-tail](decisions/testing/simulated-tail.md) | A few slow machines, and a leader who fails as a burst begins, can explain why real tails were longer than simulated ones. |  |
+| [simulator](decisions/testing/simulator.md) | The real validator runs under a seeded simulator, which checks each vote as it is sent. | [Extended.](decisions/testing/simulated-scale.md) |
+
+## Measurements
+
+| file | what it says | since then |
+|---|---|---|
+| [baseline](measurements/baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. |  |
+| [broken-minutes](measurements/broken-minutes.md) | Runs on real processes that broke the 60 s, up to the first release |  |
+| [churn](measurements/churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. |  |
+| [cpu-at-600](measurements/cpu-at-600.md) | Signatures are checked in batches and sums, so that 600 validators fit on one machine. |  |
+| [cpu-fifth-round](measurements/cpu-fifth-round.md) | A host with hundreds of validators batches its work, and a small network skips its collectors |  |
+| [cpu-fourth-round](measurements/cpu-fourth-round.md) | Among 600 validators on one machine, waking threads costs more than any computation but pairings |  |
+| [cpu-second-round](measurements/cpu-second-round.md) | Votes and beacon shares travel uncompressed, to save CPU. The aim of 600 validators on 18 cores is missed. |  |
+| [cpu-third-round](measurements/cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
+| [earlier-figures](measurements/earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |  |
+| [first-run](measurements/first-run.md) | A fresh virtual machine pays 3 to 5 CPU-seconds for each GB that it first touches, and 600 validators touched 10 GB in their first blocks. What only the first check needs is now made at the start. |  |
+| [full-load-fifth-round](measurements/full-load-fifth-round.md) | A validator that is behind asks each holder for several blocks at once |  |
+| [full-load-fourth-round](measurements/full-load-fourth-round.md) | What bounds the wait on many machines, after credits, compiled runs and summed approvals |  |
+| [full-load-second-round](measurements/full-load-second-round.md) | On 64 machines the rebuilt pipeline does fewer checks and waits as long. Packets seem to be the limit, and 1,000 validators still overload it. |  |
+| [full-load-third-round](measurements/full-load-third-round.md) | Runs on 245 machines showed that failed fetches made the slowest blocks. Fetches now ask spare holders, and only backers keep bundles. |  |
+| [full-target](measurements/full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
+| [hand-over-scenarios](measurements/hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
+| [hand-over-timings](measurements/hand-over-timings.md) | The final code in turns with earlier commits. `six-hundred` is a fifth faster than on d7b9d78, `wide-area` is no faster, and `steady` is slower than on the baseline. |  |
+| [power-loss](measurements/power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
+| [slowest-blocks](measurements/slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
+| [the-pace-among-600](measurements/the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
+| [full-load](measurements/full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](measurements/../decisions/availability/data-path.md). |
+
+## Reviews
+
+| file | what it says | since then |
+|---|---|---|
+| [arguments-checked](reviews/arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
+| [hand-over-new-user](reviews/hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
+| [hand-over-review](reviews/hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
+| [milder-checks](reviews/milder-checks.md) | The checks that had become milder by version 2, each read against its earlier form. |  |
+| [outside-results-by-promise](reviews/outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
+| [outside-second-round](reviews/outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |  |
+| [outside-third-round](reviews/outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |  |
+| [promises-after-the-first-release](reviews/promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
+| [promises-at-the-hand-over](reviews/promises-at-the-hand-over.md) | The promises, checked from outside at the hand-over |  |
+| [promises-before-the-first-release](reviews/promises-before-the-first-release.md) | The promises, checked from outside before the first release |  |
+| [promises-under-ticks-and-epochs](reviews/promises-under-ticks-and-epochs.md) | The promises, checked from outside under ticks, lapses and epochs |  |
+| [promises-with-messages-and-archives](reviews/promises-with-messages-and-archives.md) | The promises with messages, archives and proven stages |  |
+| [review-of-53d84b8](reviews/review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |  |
+| [review-of-f62fe12](reviews/review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
+| [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
+| [changed-tests](reviews/changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
+| [review](reviews/review.md) | Newcomers read the code, and we list what they found and [what was open then](reviews/review.md#what-was-open-then). | The README has the [known issues](reviews/../../docs/known-issues.md). |

@@ -5,13 +5,11 @@ A file's row is its title. A bug's title reads "Bug 7: what happened", and its t
 **Fixed.**, **Fixed in part.** or **Open.** Front matter can say more, with values in JSON:
 
     ---
-    round: 2
-    topic: "Load"
     summary: "One sentence, to show in place of the title."
     since: "**Replaced** by [admission](admission.md)."
     ---
 
-A decision that names no round is listed first, among the latest.
+A page is listed under its folder's name.
 """
 
 import argparse
@@ -30,24 +28,16 @@ HEAD = """\
 Each file records one decision: the problem, the options with their figures, and our wrong guesses. A file
 describes the code as it was then, and we do not rewrite it when the code moves on. [The documents](../docs) describe
 the present. Older files use older words, such as *the log*, *receipt* and *claim*, and
-[one page](older-words.md) translates them.
+[one page](older-words.md) translates them. [The bugs](bugs/README.md) have an index of their own.
 
 [`journal/index.py`](index.py) writes this page from the files, so edit those and run it."""
 
-ROUNDS = {
-    0: "The latest decisions",
-    1: "The first round, up to commit f62fe12\n\nIt built the whole system, and ran it with 600 validators.",
-    2: "The second round\n\n"
-    "It began with a review of f62fe12, closed the holes that this found, and rebuilt the parts that did not scale.",
-    3: "The third round",
-}
-
 BUGS = """\
-## The bugs
+# The bugs
 
 The fourth round only fixed bugs. Those up to 50 were found in commit 5a09828, and are numbered worst first.
 Testers found most of the later ones, on real processes, and their numbers say nothing about their weight.
-A bug that is fixed only in part is still open, and is among the [known issues](../docs/known-issues.md).
+A bug that is fixed only in part is still open, and is among the [known issues](../../docs/known-issues.md).
 
 | bug | what happened | now |
 |---|---|---|"""
@@ -73,20 +63,17 @@ def read(path: Path) -> Page:
         page = Page(path, parts[2], parts[3], **{key: json.loads(value) for key, _, value in fields})
     except (TypeError, ValueError) as error:
         sys.exit(f"{path} has bad front matter: {error}")
-    if page.round not in ROUNDS:
-        sys.exit(f"{path} names a round that is not among the ROUNDS of {__file__}")
     return page
 
 
 def decisions(pages: list[Page]) -> list[str]:
     lines = []
-    pages = sorted(pages, key=lambda page: (page.round, page.topic, page.path.stem))
-    for number, of_round in groupby(pages, lambda page: page.round):
-        lines += [f"## {ROUNDS[number]}", "", "| file | the decision | since then |", "|---|---|---|"]
-        for topic, of_topic in groupby(of_round, lambda page: page.topic):
-            if topic:
-                lines.append(f"| **{topic}** | | |")
-            lines += [f"| [{p.path.stem}]({p.path.name}) | {p.summary or p.title} | {p.since} |" for p in of_topic]
+    pages = sorted(pages, key=lambda page: (page.path.parent, bool(page.since), page.path.stem))
+    for folder, of_folder in groupby(pages, lambda page: page.path.parent.relative_to(INDEX.parent)):
+        lines += [f"## {folder.name.replace('-', ' ').capitalize()}", "", "| file | what it says | since then |", "|---|---|---|"]
+        for page in of_folder:
+            row = f"| [{page.path.stem}]({page.path.name}) | {page.summary or page.title} | {page.since} |"
+            lines.append(row.replace("](", f"]({folder}/"))
         lines.append("")
     return lines
 
@@ -107,14 +94,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--check", action="store_true")
     check = parser.parse_args().check
-    pages = [read(path) for path in INDEX.parent.glob("*.md") if path != INDEX]
+    pages = [read(path) for path in INDEX.parent.glob("*/**/*.md") if path.name != INDEX.name]
     bugs = sorted(bug(page) for page in pages if page.path.match("bug-*"))
     others = [page for page in pages if not page.path.match("bug-*")]
-    index = "\n".join([HEAD, "", *decisions(others), BUGS, *(row for _, row in bugs), ""])
-    if not check:
-        INDEX.write_text(index, "utf-8")
-    elif index != INDEX.read_text("utf-8"):
-        sys.exit("journal/README.md is stale: run journal/index.py")
+    indexes = {INDEX: [HEAD, "", *decisions(others)], INDEX.parent / "bugs/README.md": [BUGS, *(row for _, row in bugs), ""]}
+    for path, lines in indexes.items():
+        if not check:
+            path.write_text("\n".join(lines), "utf-8")
+        elif "\n".join(lines) != path.read_text("utf-8"):
+            sys.exit(f"{path} is stale: run journal/index.py")
 
 
 if __name__ == "__main__":

@@ -165,7 +165,7 @@ def main(args, folder):
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--cuts", type=int, default=15)
 # It shows that the experiment can fail, and is off because it then must. Turn it on after changing
-# the experiment. There is no gain to measure. See `journal/power-loss.md`.
+# the experiment. There is no gain to measure. See `journal/measurements/power-loss.md`.
 parser.add_argument("--syncs-lie", action="store_true", help="the control, which must fail")
 with tempfile.TemporaryDirectory() as temporary:
     main(parser.parse_args(), Path(temporary).resolve())

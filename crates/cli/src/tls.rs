@@ -11,7 +11,7 @@ pub struct Options {
     /// Serve HTTPS with this chain of certificates, in PEM. A renewed one is taken up by itself
     // HTTPS hides tokens and bundles from the path, and lets pages that came by HTTPS read. It is off
     // because it needs a certificate. Turn it on wherever no proxy does it and callers are on other
-    // machines. `journal/https.md` has its cost.
+    // machines. `journal/decisions/network/https.md` has its cost.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM

@@ -1,7 +1,7 @@
 //! Handing a block to one backer. Only a verified certificate comes back.
 //!
 //! Most proxies hold an answer back until its request has ended, so no request here waits for its own
-//! answer. `journal/proxies.md` has the options.
+//! answer. `journal/decisions/network/proxies.md` has the options.
 
 use crate::{
     Client, Error, blocking, is_saved,

@@ -1,7 +1,7 @@
 //! Keeping TCP's window open to a chain's first backers, so that a large bundle is not slow to start.
 //!
 //! The next hand-in's request is begun ahead of its block, and carries padding until then. So the
-//! block needs no other connection, and waits for no answer. `journal/warm-uploads.md` has the figures.
+//! block needs no other connection, and waits for no answer. `journal/decisions/network/warm-uploads.md` has the figures.
 
 use crate::{
     Client, Error, Shared,

@@ -70,7 +70,7 @@ pub struct Config {
     /// It counts only if that is the next number at the start.
     // It ends a wait for silent validators, and is off because it can fork the chain. Turn it on
     // only if nothing else can end that wait. The time that it saves was not measured. See
-    // `journal/bug-13-gateway-lost-disk.md`.
+    // `journal/bugs/bug-13-gateway-lost-disk.md`.
     pub force_block: Option<u64>,
     /// The folder in which the chain's final bundles and proofs are kept for good.
     // `lattice gateway --archive` says what it gains, why it is off and when to turn it on.

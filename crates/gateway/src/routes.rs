@@ -121,7 +121,7 @@ struct Options {
     /// Whether to go by all that is final now, as by default. `false` is for a chain's only producer.
     // `false` saves a round trip to a quorum, so one poster can make ten posts a second from afar. It is
     // not the default because the block may be the sibling of a final one. See
-    // `journal/bug-1020-sibling-of-a-final-block.md`.
+    // `journal/bugs/bug-1020-sibling-of-a-final-block.md`.
     current: Option<bool>,
 }
 

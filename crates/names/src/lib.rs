@@ -93,7 +93,7 @@ impl Address {
         }
         let (name, look_up, found) = (self.name.clone(), self.look_up.clone(), self.found.clone());
         // glibc reads a thread's stack once more after detaching it, so the thread must not end before
-        // this function does. See `journal/bug-840-a-lookup-ends-too-soon.md`.
+        // this function does. See `journal/bugs/bug-840-a-lookup-ends-too-soon.md`.
         let (_until_detached, detached) = mpsc::channel::<()>();
         let lookup = move || {
             let result = look_up(&name);

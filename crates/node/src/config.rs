@@ -66,7 +66,7 @@ pub struct Config {
     /// Where to keep the votes and entries that other validators send, for an audit.
     // A tape shows contradicting votes, which certificates hide. It is off because only a drill's
     // audit reads it, and it takes up to 64 MiB. Its cost in time was not measured. Turn it on to
-    // examine a suspect; drills with faults do so by themselves. See `journal/audit.md`.
+    // examine a suspect; drills with faults do so by themselves. See `journal/decisions/testing/audit.md`.
     pub tape: Option<Tape>,
 }
 

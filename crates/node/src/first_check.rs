@@ -1,7 +1,7 @@
 //! What only a validator's first check would need is made when it starts.
 //!
 //! The coder's tables take up to 8 MiB, and the starter is a whole process. Hundreds of validators on one
-//! host would otherwise all make them during the same blocks. See `journal/first-run.md`.
+//! host would otherwise all make them during the same blocks. See `journal/measurements/first-run.md`.
 
 use lattice_erasure::Code;
 use lattice_net::{Urgency, Workers};

@@ -88,7 +88,7 @@ pub(crate) fn threads(config: &Config, parts: &Parts) -> std::io::Result<Threads
 
 /// A thread that wakes usually takes the core of one that runs. In a crowd, each copy of a broadcast
 /// then interrupts its sender, and no receiver finds two messages at once. So there they wait their turn.
-/// It holds for the threads and workers that are started from now on. See `journal/cpu-fourth-round.md`.
+/// It holds for the threads and workers that are started from now on. See `journal/measurements/cpu-fourth-round.md`.
 pub(crate) fn wait_in_a_crowd(validator_set: &ValidatorSet, me: ValidatorIndex) {
     wait_among(&addresses(validator_set), me.into());
 }

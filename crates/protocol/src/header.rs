@@ -114,7 +114,7 @@ pub struct Header {
     /// The CPU time that all its parts take together on the reference core. By default, and at most,
     /// all that its chain is allowed for a block.
     // Nothing fills this in from a measurement, or a block that is made again would get another id.
-    // See `journal/declared-time-in-the-header.md`.
+    // See `journal/decisions/rules/declared-time-in-the-header.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cpu_ms: Option<u32>,
     /// By default one.

@@ -1,5 +1,5 @@
 //! The libraries tolerate fewer than a third, and we promise safety at exactly a third. These are
-//! the facts that make each borrowed threshold enough. `journal/thresholds.md` has the reasoning.
+//! the facts that make each borrowed threshold enough. `journal/decisions/aims/thresholds.md` has the reasoning.
 
 use commonware_utils::{Faults, N3f1};
 use lattice_protocol::{MAX_VALIDATORS, Thresholds};

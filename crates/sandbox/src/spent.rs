@@ -18,7 +18,7 @@ const INTERPRETER_FACTOR: u32 = 16;
 /// The toy is interpreted for so many rounds.
 const BENCHMARK_ROUNDS: u32 = 72_000;
 /// What they take on the reference core, which does 4,000 steps of `chains/work` in a millisecond.
-/// `journal/lapses.md` says how one was derived from the other.
+/// `journal/decisions/approval/lapses.md` says how one was derived from the other.
 const REFERENCE_TIME: Duration = Duration::from_millis(1);
 /// A machine's speed changes with its neighbours and its heat.
 const BENCHMARK_LIFE: Duration = Duration::from_secs(1);

@@ -1,5 +1,5 @@
 //! Functions that have beaten a WebAssembly compiler, or that are the costliest of their kind
-//! within the caps. `journal/interpreter.md` says where they come from.
+//! within the caps. `journal/decisions/rules/interpreter.md` says where they come from.
 
 use lattice_executor::MAX_FUNCTION_BYTES;
 

@@ -1,7 +1,7 @@
 //! Every hostile shape is refused with a cap, or is prepared within the operator's sizing and then
 //! gets a verdict (R1). The test is alone in its process, since it counts allocations.
 //!
-//! With `-- --nocapture` it prints the figures of `journal/interpreter.md`.
+//! With `-- --nocapture` it prints the figures of `journal/decisions/rules/interpreter.md`.
 
 use lattice_adversary::shapes::SHAPES;
 use lattice_executor::{

@@ -51,7 +51,7 @@ pub struct Scenario {
     /// It offers more than its machines can carry, on purpose. See [`Self::lag_from_ms`].
     // It lets a drill judge what is owed in an overload. It is off because it counts the 60 s from
     // acceptance, which is less than the promise. Turn it on only if the load is meant to be
-    // refused in part. There is no gain to measure. See `journal/changed-tests.md`.
+    // refused in part. There is no gain to measure. See `journal/reviews/changed-tests.md`.
     #[serde(default)]
     pub overloaded: bool,
     /// Without it, producers hand their blocks to the backers themselves.
@@ -108,7 +108,7 @@ pub struct Links {
     /// In place of `round_trip_ms`: each machine is in a [`Region`].
     // It shows what the farthest members of a quorum cost. It is off because the scenarios' limits
     // were set for one round trip. Turn it on to predict a network that spans the world. See
-    // `journal/honest-drills.md`.
+    // `journal/decisions/testing/honest-drills.md`.
     pub regions: bool,
     /// Each way, for all its traffic, with the packets' headers.
     pub mbit_s: Option<f64>,
@@ -116,7 +116,7 @@ pub struct Links {
     // It shows the largest single cost for users: after idleness 5 MiB take 895 ms and not about
     // 200, at 100 ms and 500 Mbit/s. It is off because the scenarios' limits and earlier figures
     // were set without it. Turn it on to predict machines that have neither BBR nor tuned settings.
-    // See `journal/gate.md` and `journal/emulated-links.md`.
+    // See `journal/decisions/testing/gate.md` and `journal/decisions/testing/emulated-links.md`.
     pub slow_start: bool,
 }
 

@@ -103,7 +103,7 @@ export function checkKeys(members, keyring) {
  */
 // `checkedHash` saves most of the time among hundreds of validators. It is off because only the caller
 // knows what it has checked. Turn it on in a page or a script that is built for one network. See
-// `journal/a-second-verifier.md`.
+// `journal/decisions/reads/a-second-verifier.md`.
 export function readGenesis(file, { checkedHash } = {}) {
   const epoch = readUnchecked(file);
   if (checkedHash === undefined) checkKeys(epoch.keys, epoch.keyring);

@@ -23,7 +23,7 @@ pub struct Args {
     keep: bool,
     /// Give the scenario's `[network]` TCP's slow start, as `slow_start = true` there would
     // `Links::slow_start` says what it shows, why it is off and when to use it. See
-    // `journal/emulated-links.md`.
+    // `journal/decisions/testing/emulated-links.md`.
     #[arg(long)]
     slow_start: bool,
     #[command(flatten)]

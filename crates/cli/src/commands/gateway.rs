@@ -28,7 +28,7 @@ pub struct Args {
     /// Keep the chain's final bundles and proofs in this folder for good, and answer from it
     // A follower can then rebuild the chain's state after the validators have deleted its blocks. It is
     // off because the folder grows without limit. Turn it on at two gateways of any chain that may get
-    // a new follower, before the first block is a day old. See `journal/history-and-archives.md`.
+    // a new follower, before the first block is a day old. See `journal/decisions/gateway/history-and-archives.md`.
     #[arg(long, value_name = "DIR")]
     archive: Option<PathBuf>,
     /// Any address but loopback needs a token
@@ -43,7 +43,7 @@ pub struct Args {
     /// Unless a token is given, sign for anybody who can connect. Only on loopback, and never behind a proxy
     // It spares callers a header. It is off because any user of the machine, and anybody behind a proxy
     // on it, could have blocks signed. Turn it on for throwaway keys. See
-    // `journal/bug-1240-gateway-signs-for-anybody.md`.
+    // `journal/bugs/bug-1240-gateway-signs-for-anybody.md`.
     #[arg(long, env = "LATTICE_NO_TOKEN")]
     no_token: bool,
     /// Sign the block with this number, if it is the next, although another may be stored in its place
@@ -51,12 +51,12 @@ pub struct Args {
     // be the sibling of a stored one, and only one of them can be final. Turn it on for one start,
     // when the gateway's 503 asks for it and you can neither bring those validators back nor post
     // the block again. The time that it saves was not measured. See
-    // `journal/bug-13-gateway-lost-disk.md`.
+    // `journal/bugs/bug-13-gateway-lost-disk.md`.
     #[arg(long, value_name = "NUMBER")]
     force_block: Option<u64>,
     /// Fetch and keep the messages that these chains send to this one, or those of `all`
     // It is off because any chain can send, and a stranger's messages would take room on the disk and
-    // in the blocks. Name the chains that the rules listen to. See `journal/messages.md`.
+    // in the blocks. Name the chains that the rules listen to. See `journal/decisions/gateway/messages.md`.
     #[arg(long, value_name = "NAME,NAME")]
     senders: Option<lattice_gateway::Senders>,
 }

@@ -24,7 +24,7 @@ pub struct Args {
     // It keeps a key that has voted before from contradicting those votes. It is off because a
     // fenced validator waits for the others, so a new network could not start. Turn it on when both
     // the configuration and the data are lost. There is no gain to measure. See
-    // `journal/operating.md` and `journal/restarts.md`.
+    // `journal/decisions/network/operating.md` and `journal/decisions/consensus/restarts.md`.
     #[arg(long)]
     rejoin: bool,
 }

@@ -317,7 +317,7 @@ fn archive_outlives_record(seed: u64) -> bool {
     is_kept
 }
 
-/// No nonce can become final. `journal/bug-36-a-third-fenced.md` says why they cannot just go on.
+/// No nonce can become final. `journal/bugs/bug-36-a-third-fenced.md` says why they cannot just go on.
 #[test]
 #[should_panic(expected = "not in time: all advance")] // Open bug 36.
 fn the_relay_chain_goes_on_after_two_of_four_have_lost_their_disks_at_once() {

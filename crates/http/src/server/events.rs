@@ -46,7 +46,7 @@ pub(super) struct Options {
     stages: Option<bool>,
     /// Give each final block's status its finality proof, as the member `proof`.
     // It saves a request for each block. It is off because it more than doubles an event's length. Turn
-    // it on wherever the server is not trusted. See `journal/history-and-archives.md`.
+    // it on wherever the server is not trusted. See `journal/decisions/gateway/history-and-archives.md`.
     #[serde(default)]
     proofs: bool,
 }

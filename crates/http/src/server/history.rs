@@ -39,7 +39,7 @@ pub(super) struct Range {
     count: Option<NonZeroU64>,
     /// Also give each block's bundle.
     // It saves a request for each block. It is off because a validator must rebuild each bundle. Turn it
-    // on to rebuild a chain's state. See `journal/history-and-archives.md`.
+    // on to rebuild a chain's state. See `journal/decisions/gateway/history-and-archives.md`.
     #[serde(default)]
     bundles: bool,
 }

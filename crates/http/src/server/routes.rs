@@ -248,7 +248,7 @@ pub struct Hint {
     // It saves the time of a relay block or two for each answer. That
     // last figure is computed, and was not measured. It is off because a validator that was just cut
     // off then gives old tips for 12 s, and says `not-final` of a final block. Turn it on in a poll
-    // that only asks again, as the library does. See `journal/bug-62-stale-no.md`.
+    // that only asks again, as the library does. See `journal/bugs/bug-62-stale-no.md`.
     #[serde(default)]
     pub hint: bool,
 }

@@ -2,7 +2,7 @@
 //!
 //! The fewer the validators, the larger a chunk, and on an idle connection a large one takes up to five
 //! round trips. But there are also few connections. So while large messages come and go, none is left
-//! idle for so long that Linux closes its window. `journal/warm-mesh.md` has the figures.
+//! idle for so long that Linux closes its window. `journal/decisions/network/warm-mesh.md` has the figures.
 
 use super::frame::{Frame, Violation};
 use lattice_protocol::ValidatorSet;

@@ -2,7 +2,7 @@
 //!
 //! A chunk of a few kilobytes costs more as a message than as bytes. So a block's backers also stock
 //! *depots*, each with as many chunks as an idle connection sends at once. That is only a hint: every
-//! chunk has its own proof, and holders make up for a depot that fails. See `journal/parcels.md`.
+//! chunk has its own proof, and holders make up for a depot that fails. See `journal/decisions/availability/parcels.md`.
 
 use crate::{
     context::Context,

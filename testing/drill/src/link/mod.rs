@@ -5,7 +5,7 @@
 //! [`Place`]'s greeting. A sender waits for its turn on its own link before it writes. A receiver
 //! waits for a turn on its link too, and then holds the bytes for half of the round trip. No clock
 //! is shared between processes, so this works on top of real links as well.
-//! `journal/emulated-links.md` compares it with a link that the kernel shapes.
+//! `journal/decisions/testing/emulated-links.md` compares it with a link that the kernel shapes.
 //!
 //! It needs no privileges, and loses no packets.
 

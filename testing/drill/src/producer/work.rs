@@ -7,7 +7,7 @@ use lattice_protocol::Head;
 const SOURCE: &str = include_str!("../../../../chains/work/work.wat");
 
 /// Measured once, with `experiments/work-anchor`. It must not follow our own engine or the machine,
-/// or a faster one would gain nothing. See `journal/honest-drills.md`.
+/// or a faster one would gain nothing. See `journal/decisions/testing/honest-drills.md`.
 const STEPS_PER_MS: f64 = 4000.0;
 
 pub fn steps_for(work_ms: f64) -> u32 {

@@ -39,7 +39,7 @@ pub struct Report {
     pub wait_s: Waits,
     pub classes: BTreeMap<String, Class>,
     /// From a block's acceptance by a backer until its proof. It starts when the producer hears of
-    /// that, so it can be too short: see `journal/changed-tests.md`.
+    /// that, so it can be too short: see `journal/reviews/changed-tests.md`.
     pub accepted_s: Tail,
     pub service: Service,
     /// The wait, from one stage to the next.

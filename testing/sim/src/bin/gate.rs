@@ -18,7 +18,7 @@ const MOST_JOBS: usize = 4;
 
 /// Messages and kilobytes are what one validator sends for each block.
 const FIGURES: [&str; 5] = ["mean_ms", "p99_ms", "checks", "messages", "kilobytes"];
-/// By how many percent each figure may rise. `journal/gate.md` has the noise that this allows for.
+/// By how many percent each figure may rise. `journal/decisions/testing/gate.md` has the noise that this allows for.
 const SLACK: [(&str, [f64; 5]); 2] =
     [("healthy", [2.0, 5.0, 3.0, 4.0, 4.0]), ("quarter-down", [6.0, 15.0, 6.0, 6.0, 6.0])];
 
@@ -31,7 +31,7 @@ type Table = BTreeMap<String, BTreeMap<String, f64>>;
 struct Args {
     /// Record the new figures instead of failing, together with the reason why they changed.
     // It is off because the gate then fails on nothing. Turn it on after a change whose cost is meant.
-    // There is no gain to measure. See `journal/gate.md`.
+    // There is no gain to measure. See `journal/decisions/testing/gate.md`.
     #[arg(long, value_name = "WHY", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     record: Option<String>,
     /// How many runs to play at once [default: one for each core, and at most 4].

@@ -72,7 +72,7 @@ fn last_takes_on(hardware: Hardware, messages: &[(u64, usize)]) -> u64 {
     took_ms
 }
 
-/// The figures are Linux's with CUBIC: see `journal/gate.md`.
+/// The figures are Linux's with CUBIC: see `journal/decisions/testing/gate.md`.
 #[test]
 fn a_cold_connection_is_as_slow_as_real_tcp() {
     for (bytes, real_ms) in [(13_700, 52), (16_700, 154), (90_000, 258), (5 << 20, 895)] {

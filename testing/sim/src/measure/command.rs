@@ -44,7 +44,7 @@ pub struct Scripted {
     drill_clock: bool,
     /// Where the product cannot carry the scenario, play the nearest load that it can.
     // It gives figures for `full-target` today. It is off because they are not those of the load
-    // that the file names. See `journal/simulated-event-loop.md`.
+    // that the file names. See `journal/decisions/testing/simulated-event-loop.md`.
     #[arg(long, requires = "scenario", conflicts_with = "expect")]
     nearest: bool,
     /// What a millisecond of `work_ms` takes, in milliseconds. The default is our engine's.
@@ -109,7 +109,7 @@ struct MachineOptions {
     /// How many such hosts there are.
     #[arg(long, default_value = "1", requires = "cores")]
     hosts: NonZeroUsize,
-    /// The CPU time of one message at each end. `journal/mesh.md` has about 70 for both.
+    /// The CPU time of one message at each end. `journal/decisions/network/mesh.md` has about 70 for both.
     #[arg(long, default_value_t = 35, requires = "cores")]
     message_us: u64,
     /// How many of the hosts are slow.

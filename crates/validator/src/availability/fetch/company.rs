@@ -1,7 +1,7 @@
 //! Fetches that ask a holder at the same moment, so that their requests share a packet, and its answers too.
 //!
 //! A packet costs far more CPU than the chunk in it. But fetches that share the link all end late, so
-//! only a validator that is behind does this. See `journal/full-load-fifth-round.md`.
+//! only a validator that is behind does this. See `journal/measurements/full-load-fifth-round.md`.
 
 use super::Fetch;
 use crate::context::Context;

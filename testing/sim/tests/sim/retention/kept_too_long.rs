@@ -1,4 +1,4 @@
-//! Once its day is over, a bundle has expired and its space is freed. See `journal/bug-85-kept-too-long.md`.
+//! Once its day is over, a bundle has expired and its space is freed. See `journal/bugs/bug-85-kept-too-long.md`.
 
 use super::*;
 

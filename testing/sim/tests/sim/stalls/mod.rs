@@ -1,5 +1,5 @@
 //! Attacks that once kept honest blocks waiting for a minute or more, with two thirds of the
-//! validators honest and connected. `journal/review-of-53d84b8.md` has their figures.
+//! validators honest and connected. `journal/reviews/review-of-53d84b8.md` has their figures.
 //!
 //!     cargo test --release -p lattice-sim --test sim stalls:: -- --include-ignored --nocapture
 //!

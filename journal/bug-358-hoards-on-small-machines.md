@@ -1,21 +1,0 @@
-# Bug 358: On too small machines, hostile chains keep honest ones waiting for minutes
-
-**Fixed.** It was never released. It came with the one credit and the one queue, which gave up equal shares for each chain.
-
-Among 13 simulated validators, 40 chains hoard valid blocks of 3 s, beside 26 honest chains of 0.4 s. The genesis states whatever admits that, which is several times the real workers. A true one would refuse those chains.
-
-An overloaded backer now cuts every chain's credit by the same share. So the honest chains slow with the hostile ones, where they used to keep their rate. On b33f3a37 their longest wait was 224 s, of which the block spent 214 s being refused, and 776 of their 1,300 blocks were final at the end. The test demands 40 s from when a block was due.
-
-That every chain slows in proportion is the rule's intent. But the test has not been changed to say so, since a cheap chain would cost little to spare.
-
-**The fix.** Cutting the largest reservations first would undo the proportion on machines that are merely slow, and make [bug 360](bug-360-long-blocks-on-slow-machines.md) worse. It would also leave honest blocks in the queue behind the hostile ones.
-So the rule is narrower. An overloaded validator that has fewer workers than the reservations need spares the smallest chains, up to a tenth of all reserved time. Their credits are not cut, their checks go first, and they do not count in the delay.
-
-| one run each | longest wait | honest blocks final, of 1,300 | hostile ones |
-|---|---|---|---|
-| after [the single run](one-run.md) | 171 s | 1,276 | 357 |
-| with that too | 3.9 s | 1,300 | 289 |
-
-A cheap chain beyond that tenth still slows with the rest.
-
-**The test.** `slow_chains_leave_a_late_chain_its_turn`.
