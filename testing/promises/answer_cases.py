@@ -19,6 +19,7 @@ from fixes import move_api
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
 from net import HERE, Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
+from registry import case
 
 NOT_NOW = (0, 429, 503)
 STRANGER = "2" * 64
@@ -165,6 +166,7 @@ class Examiner:
         self.examine(state, servers, lambda: bring_back(servers))
 
 
+@case("landing")
 def every_route(net: Net) -> bool:
     """Each route gives the right answer or none: on old and new disks, in an outage, and after each kind of change."""
     begin(net, 600)
@@ -201,6 +203,7 @@ def every_route(net: Net) -> bool:
     return True
 
 
+@case("long")
 def idle_routes(net: Net) -> bool:
     """The same for chains that have been idle for longer than bundles are kept (bugs 1412 and 1413)."""
     begin(net, 10)
@@ -237,6 +240,7 @@ def idle_routes(net: Net) -> bool:
     return all(server.whole() for server in new)
 
 
+@case("landing")
 def doctor_under_faults(net: Net) -> bool:
     """The doctor fails a disk that cannot be read or has stalled, and does not pass workers that hang (bug 1701)."""
     begin(net)
@@ -263,6 +267,7 @@ def doctor_under_faults(net: Net) -> bool:
     return all(held)
 
 
+@case("long")
 def doctors_eyes(net: Net) -> bool:
     """The doctor judges the API as others see it, and the compiler as its validator does (bugs 240 and 1647)."""
     begin(net)
@@ -291,6 +296,7 @@ def doctors_eyes(net: Net) -> bool:
     return [*grades, grade("workers")] == ["fail", "warn", "ok", "ok", "warn"]
 
 
+@case("landing")
 def status_in_an_outage(net: Net) -> bool:
     """`lattice status` gives the age as of its answer, and does not wait for a lost quorum (bug 1641)."""
     begin(net)
@@ -305,6 +311,7 @@ def status_in_an_outage(net: Net) -> bool:
     return True
 
 
+@case("landing")
 def hidden_quorum(net: Net) -> bool:
     """A gateway that reaches too few validators names that cause, and does not advise a risk (bug 1641)."""
     begin(net)
@@ -334,17 +341,13 @@ def outlasts_a_change(net: Net, later: list[tuple[str, bytes]]) -> bool:
     return bool(shop.peer("bank")["ready"] == 1 and shop.make(b"", "take=bank:1"))
 
 
+@case("long")
 def anchor_in_a_mailbox(net: Net) -> bool:
     """An idle sender's mailbox gives an old message a new proof (P113; bug 1528)."""
     return outlasts_a_change(net, [])
 
 
+@case("long", open_bug=1528)
 def message_before_a_lost_one(net: Net) -> bool:
     """The same although a later message is lost (P113; bug 1528)."""
     return outlasts_a_change(net, [("shop", b"lost")])
-
-
-CASES = (
-    *(every_route, idle_routes, doctors_eyes, doctor_under_faults, status_in_an_outage, hidden_quorum),
-    *(anchor_in_a_mailbox, message_before_a_lost_one),
-)

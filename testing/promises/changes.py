@@ -15,6 +15,7 @@ from capacity_acts import TIMED
 from check import load
 from clients import listen
 from net import Net, Server, at_once, rules  # type: ignore[attr-defined]  # One is testing/outside's.
+from registry import case
 
 RULES = "played alive bytes kept history valid no fresh vouched certain minute pending spared events errors included"
 AHEAD = 80  # More than a gateway takes.
@@ -178,6 +179,7 @@ def verdict(net: Net) -> bool:
     return not any(found.values())
 
 
+@case("long")
 def crossings(net: Net, *memberships: list[int]) -> bool:
     net.n, net.rng = 4, random.Random(f"{net.act} {os.environ.get('SEED', 1)}")
     net.found(pace_ms=40)
@@ -212,9 +214,7 @@ def conclude(net: Net, newest: list[Server], teams: dict[str, Team]) -> bool:
     return verdict(net)
 
 
+@case("long")
 def exchanges(net: Net) -> bool:
     """One leaves as another joins, so that ids stay."""
     return crossings(net, [0, 1, 2, 4], [1, 2, 4, 5])
-
-
-CASES = crossings, exchanges

@@ -17,8 +17,10 @@ from kept_mail_cases import begin, change_validators
 from mail_cases import Correspondence, all_has_crossed, open_banks
 from net import Net, Server
 from pages import history, keep_archive, read_archive, read_pages, verdict
+from registry import case
 
 
+@case("long")
 def money_changes(net: Net) -> bool:
     """Money and messages cross while the validators change twice, and all kinds of servers fail (P111, P112)."""
     net.n, rng = 4, net.rng
@@ -51,6 +53,7 @@ def money_changes(net: Net) -> bool:
     return bool(all_has_crossed(net, banks, post))
 
 
+@case("long")
 def lying_change(net: Net) -> bool:
     """Two of seven old validators lie to everybody, and one of six new ones to clients (P107 to P109)."""
     net.found({5: ["censor", "corrupt-chunks", "false-dispute"], 6: ["withhold-proposal", "withhold-chunks"]})
@@ -106,6 +109,7 @@ def judge_both_epochs(h):
     return verdict(h, closed=closed, relay=relay)
 
 
+@case("long")
 def retires(net: Net) -> bool:
     """The old validators are killed again and again until they end, with the new ones' data inside their folders.
     Archives and idle tips outlast them and every new disk. One gateway sleeps through it all (P116, P119)."""
@@ -158,6 +162,7 @@ def retires(net: Net) -> bool:
     return held and left == {"data-"} and set(tips) == {200}
 
 
+@case("long", open_bug=2075)
 def stored_behind_an_old_silence(net: Net) -> bool:
     """A new disk takes up a block of epoch 2 while epoch 1, which never had its chain, is off (bug 2075)."""
     begin(net, 86400)
@@ -175,6 +180,3 @@ def stored_behind_an_old_silence(net: Net) -> bool:
         each(Server.kill, first.values())
     gateway.start()
     return bool(gateway.whole(40))
-
-
-CASES = money_changes, lying_change, retires, stored_behind_an_old_silence

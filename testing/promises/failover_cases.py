@@ -14,6 +14,7 @@ from kept_mail_cases import begin, change_validators, wait_until_gone
 from letter_cases import queue
 from net import Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
+from registry import case
 
 CONTROL = "--control" in sys.argv
 
@@ -39,6 +40,7 @@ def add_block(net: Net, gateway: Server, ids: list[str], query: str = "wait=fina
     ids.append(answer["got"]["id"])
 
 
+@case("landing")
 def prepare_by_new_rules(net: Net) -> bool:
     """A standby does not refuse, by new rules, a stored body that then becomes final (bug 1586)."""
     begin(net, 86400)
@@ -57,6 +59,7 @@ def prepare_by_new_rules(net: Net) -> bool:
     return again in (200, 503) if ending == "final" else again in (422, 503)
 
 
+@case("landing")
 def same_body_other_messages(net: Net) -> bool:
     """A bundle is called final only if it is the final one, with all the messages that it takes (bug 1587)."""
     begin(net, 86400)
@@ -76,6 +79,7 @@ def same_body_other_messages(net: Net) -> bool:
     return shop.insist(f"/prepare?parent={ZERO}&take=bank:2", b"").body == one and shop.peer("bank")["received"] == 1
 
 
+@case("landing")
 def prepare_in_an_outage(net: Net) -> bool:
     """A gateway that has not heard of a final body does not refuse it for its own queued rival (bug 1921)."""
     begin(net, 86400)
@@ -119,6 +123,7 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     return [queue(shop, old[at], bodies[at]) for at in range(4)] == new[1:]
 
 
+@case("landing")
 def twins_with_other_messages(net: Net) -> bool:
     """Bodies that a standby has made final, with one more message, are final under their first ids too (bug 1580)."""
     begin(net, 86400)
@@ -131,6 +136,7 @@ def twins_with_other_messages(net: Net) -> bool:
     return fail_over(net, shop, send)
 
 
+@case("landing")
 def twins_with_other_heads(net: Net) -> bool:
     """The same, with another number of validators, and rules that give other heads (bug 1821)."""
     begin(net, 86400)
@@ -142,6 +148,7 @@ def twins_with_other_heads(net: Net) -> bool:
     return fail_over(net, slow_shop(net, net.module(1)), change)
 
 
+@case("landing")
 def twins_in_a_later_epoch(net: Net) -> bool:
     """Blocks behind a twin are dropped, also in a network that has changed its validators (P40; bug 1828)."""
     begin(net, 86400)
@@ -160,6 +167,7 @@ def twins_in_a_later_epoch(net: Net) -> bool:
     return stages == ["final", "dropped", "dropped"] and post(net, first, old[3], 4)["got"]["code"] == "dropped"
 
 
+@case("long")
 def twins_in_a_race(net: Net) -> bool:
     """A post is not refused because its bundle becomes final, behind a twin, while it is decided (P39; bug 1827)."""
     begin(net, 86400)
@@ -193,6 +201,7 @@ def twins_in_a_race(net: Net) -> bool:
     return True
 
 
+@case("landing")
 def twins_with_envelopes(net: Net) -> bool:
     """The same, after the upgrade that turns messages on (bug 1822)."""
     begin(net, 86400)
@@ -204,6 +213,7 @@ def slow_shop(net: Net, module: str) -> Chain:
     return Chain(net, "shop", "bank", "--burst", 1, module=module, every_ms=3_600_000)
 
 
+@case("landing")
 def payments_over_https(net: Net) -> bool:
     """`lattice-payments` believes the authorities in LATTICE_CA_FILE (P251; bug 1820)."""
     begin(net, 86400)
@@ -229,6 +239,7 @@ def payments_over_https(net: Net) -> bool:
     return "is final" in run(transfer, LATTICE_CA_FILE="ca.pem")
 
 
+@case("long")
 def post_on_an_expired_twin(net: Net) -> bool:
     """Blocks that are final under other ids are not said to have lost once a proof has expired (bug 1589)."""
     begin(net)
@@ -268,6 +279,7 @@ def send_to_the_shop(net: Net, *payloads: bytes) -> tuple[Chain, Chain]:
     return bank, shop
 
 
+@case("long")
 def another_networks_mail(net: Net) -> bool:
     """A backup from a network whose chains have the same names replaces no letter (bug 1582)."""
     (net.folder / "staging").mkdir()
@@ -294,6 +306,7 @@ def another_networks_mail(net: Net) -> bool:
     return payloads == [b"real 0", b"real 1"] and shop.peer("bank")["received"] == 2
 
 
+@case("long")
 def heavy_blocks_in_a_minute(net: Net, size: int = 2_500_000, mean: int = 500_000, every_ms: int = 6000) -> bool:
     """A block of five times its chain's mean is taken only if it waits at most a minute for the rate (bug 1585)."""
     begin(net, 86400)
@@ -321,19 +334,7 @@ def heavy_blocks_in_a_minute(net: Net, size: int = 2_500_000, mean: int = 500_00
     return len(waits) == len(watchers) and max(waits) <= 60
 
 
+@case("long")
 def heavy_blocks_of_a_slow_chain(net: Net) -> bool:
     """The same, if one block overdraws the burst by more than a minute (bug 1858)."""
     return heavy_blocks_in_a_minute(net, 800_000, 100_000, 25_000)
-
-
-CASES = (
-    heavy_blocks_of_a_slow_chain,
-    prepare_by_new_rules,
-    same_body_other_messages,
-    prepare_in_an_outage,
-    *(twins_with_other_messages, twins_with_other_heads, twins_with_envelopes, payments_over_https),
-    *(twins_in_a_later_epoch, twins_in_a_race),
-    post_on_an_expired_twin,
-    another_networks_mail,
-    heavy_blocks_in_a_minute,
-)

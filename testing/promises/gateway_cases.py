@@ -10,6 +10,7 @@ from acts import bring_back, each
 from check import load
 from net import SAVED, Net, Server, rules
 from postman import until
+from registry import case
 
 CONTROL = "--control" in sys.argv
 
@@ -99,16 +100,19 @@ def two_stored(net: Net, fault: Callable[[Server], None]) -> bool:
     return all_final(net, gateway, list(called_saved(net))) and after["parent"] in (x, y) and bundles == [200, 200]
 
 
+@case("landing")
 def sibling_old_disk(net: Net) -> bool:
     """X is stored and dropped, Y is stored in its place, and a backup is restored. No saved block may lose (P53)."""
     return two_stored(net, Server.roll_back)
 
 
+@case("landing")
 def sibling_empty_disk(net: Net) -> bool:
     """The same, but the disk is lost."""
     return two_stored(net, Server.wipe)
 
 
+@case("long")
 def swapped(net: Net) -> bool:
     """A gateway goes between two disks with long queues, beside a paused validator. No saved block may lose (P53)."""
     net.n = 5
@@ -129,6 +133,7 @@ def swapped(net: Net) -> bool:
     return all_final(net, gateway, list(called_saved(net)))
 
 
+@case("landing")
 def reposted_on_new_disk(net: Net) -> bool:
     """A backup has the drops of twenty blocks, and a replacement of the first. They are posted again on a new disk, and
     the backup is copied over that (P49)."""
@@ -148,6 +153,7 @@ def reposted_on_new_disk(net: Net) -> bool:
     return survive_the_backup(net, gateway, ids)
 
 
+@case("landing")
 def replaced(net: Net) -> bool:
     """The opposite: the backup has the dropped blocks queued, and their replacements must all become final (P49)."""
     gateway, first = slow_chain(net)
@@ -166,6 +172,7 @@ def survive_the_backup(net: Net, gateway: Server, ids: list[str]) -> bool:
     return all_final(net, gateway, ids) and all_final(net, gateway, post_line(net, gateway, ids[-1], [b"after"]))
 
 
+@case("long")
 def in_turns(net: Net) -> bool:
     """Two gateways take turns, beside two paused validators. Neither may sign a final block's sibling (P53)."""
     net.found()
@@ -178,6 +185,7 @@ def in_turns(net: Net) -> bool:
     return set(ends) == {"final"}
 
 
+@case("long")
 def in_rhythm(net: Net) -> bool:
     """One gateway posts every 3 s, often just after another's block is final. Neither may sign a sibling (P53)."""
     net.n = 4
@@ -196,6 +204,7 @@ def in_rhythm(net: Net) -> bool:
     return set(ends) == {"final"}
 
 
+@case("long")
 def stranded(net: Net) -> bool:
     """A gateway loses its disk, and starts while its block's only backer is paused. The block must end (P11)."""
     net.n = 4
@@ -219,6 +228,7 @@ def stranded(net: Net) -> bool:
     return stages[-1] in ("final", "unknown-block")
 
 
+@case("landing")
 def deep_cut(net: Net, *options: str) -> bool:
     """The queued blocks that a cut of the bundles spares still have their minute (P11; bug 1630)."""
     gateway, first = slow_chain(net)
@@ -228,11 +238,13 @@ def deep_cut(net: Net, *options: str) -> bool:
     return "final" in (stage(net, gateway, ids[-1], 20000) for _ in range(3))
 
 
+@case("landing")
 def distant_cut(net: Net) -> bool:
     """So have those before a cut that begins far ahead (bug 1871)."""
     return deep_cut(net, "--from=1000")
 
 
+@case("landing")
 def raise_after_a_distant_cut(net: Net) -> bool:
     """The mean bundle that was kept for such a cut follows a later raise (bug 1890)."""
     net.n = 4
@@ -252,11 +264,3 @@ def raise_after_a_distant_cut(net: Net) -> bool:
     cut, never_cut = (net.ask(net.v[0], f"/v1/chains/{chain}")["got"]["allowance"] for chain in "ab")
     print(cut, never_cut)
     return bool(cut == never_cut)
-
-
-CASES = (
-    *(sibling_old_disk, sibling_empty_disk, swapped, reposted_on_new_disk, replaced, in_turns, in_rhythm, stranded),
-    deep_cut,
-    distant_cut,
-    raise_after_a_distant_cut,
-)

@@ -10,6 +10,7 @@ from host_cases import has_retired, wait_until_ready
 from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
 from net import HERE, Net, Server
 from postman import Chain, sending, until
+from registry import case
 
 
 def missing(server: Server) -> int:
@@ -23,6 +24,7 @@ def with_an_idle_chain(net: Net, retention_s: int) -> tuple[list[Server], list[S
     return list(net.v), list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
 
 
+@case("landing")
 def removed_heirlooms(net: Net) -> bool:
     """Inherited proofs that are removed or damaged under running validators outlast a restart (bug 1801)."""
     old, new = with_an_idle_chain(net, 100)
@@ -38,6 +40,7 @@ def removed_heirlooms(net: Net) -> bool:
     return all(net.ask(it, "/v1/chains/bank/final/1")["status"] == 200 for it in new)
 
 
+@case("landing")
 def removed_mailboxes(net: Net) -> bool:
     """A mailbox that is removed under a running validator is fetched again at once (bug 1960)."""
     begin(net, 86400)
@@ -49,6 +52,7 @@ def removed_mailboxes(net: Net) -> bool:
     return bool(until("it is back", lambda: mailboxes(net.v[0]) == [kept], 30))
 
 
+@case("landing")
 def unread_heirlooms(net: Net) -> bool:
     """Validators that cannot read their inherited proofs at a start neither deny nor forget them (bug 1961)."""
     old, new = with_an_idle_chain(net, 100)
@@ -68,6 +72,7 @@ def unread_heirlooms(net: Net) -> bool:
     return answers == [503] * 4
 
 
+@case("long")
 def stale_heirlooms(net: Net) -> bool:
     """The proof of an older block does not pass for that of an idle chain's tip (bug 2122)."""
     begin(net, 100)
@@ -86,6 +91,7 @@ def stale_heirlooms(net: Net) -> bool:
     return all(net.ask(it, "/v1/chains/bank/final/2")["status"] == 200 for it in new)
 
 
+@case("long")
 def heirlooms_of_a_silent_epoch(net: Net) -> bool:
     """A proof counts as missing while only the old validators have it, and those are silent (bug 1962)."""
     old, new = with_an_idle_chain(net, 48 * 30)  # Proofs are fetched 30 s after the change.
@@ -99,6 +105,7 @@ def heirlooms_of_a_silent_epoch(net: Net) -> bool:
     return all(it.whole() and has_inherited_a_proof(it) for it in new) and all(counts)
 
 
+@case("long")
 def restarted_new_disk(net: Net) -> bool:
     """A restart does not make a new disk ready while it lacks a mailbox (bug 1963)."""
     begin(net)
@@ -143,6 +150,7 @@ def stop_at_the_closing(net: Net, members: list[int], leavers: list[Server]) -> 
     return new
 
 
+@case("long")
 def mailbox_while_a_chain_is_away(net: Net) -> bool:
     """A chain's mailbox is kept although another chain has not arrived from the last epoch (bug 1802)."""
     net.retention_s = 20
@@ -167,6 +175,7 @@ def mailbox_while_a_chain_is_away(net: Net) -> bool:
     return all(net.ask(it, f"/v1/mailboxes/{block['header']['mail']['mailbox']}")["status"] == 200 for it in new)
 
 
+@case("long")
 def no_receipt(net: Net) -> bool:
     """An epoch that is down from its closing until its data has had its life retires all the same (bug 1803)."""
     net.n, net.retention_s = 4, 20
@@ -181,9 +190,3 @@ def no_receipt(net: Net) -> bool:
     until("it answers", lambda: closing_of(old[0]))
     assert closing_of(old[0])["receipt_age_ms"] is None, "the receipt came first"
     return bool(until("it has retired", lambda: all(map(has_retired, old)), 240))
-
-
-CASES = (
-    *(removed_heirlooms, removed_mailboxes, unread_heirlooms, heirlooms_of_a_silent_epoch, restarted_new_disk),
-    *(mailbox_while_a_chain_is_away, no_receipt, stale_heirlooms),
-)

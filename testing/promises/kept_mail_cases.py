@@ -13,6 +13,7 @@ from acts import bring_back, each
 from mail_cases import Bank, is_sound, make_people
 from net import LATTICE, Net, Server
 from postman import ZERO, Chain, sending, until
+from registry import case
 
 
 def begin(net: Net, retention_s: int = 20) -> None:
@@ -50,6 +51,7 @@ def two_banks(net: Net, *wests_terms: Any) -> tuple[Any, Any]:
     return Bank(net, "east", ["west"]), Bank(net, "west", ["east"], *wests_terms)
 
 
+@case("landing")
 def queued_mail(net: Net) -> bool:
     """Blocks become final behind a gateway's back, and it returns when their proofs are gone (P113; bug 1002)."""
     begin(net)
@@ -73,6 +75,7 @@ def queued_mail(net: Net) -> bool:
     )
 
 
+@case("landing")
 def foreign_mail(net: Net) -> bool:
     """Another producer's block is followed at once by the gateway's own (P113; bug 1003)."""
     begin(net)
@@ -86,6 +89,7 @@ def foreign_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == payloads and is_sound(net)
 
 
+@case("landing")
 def imported_proof(net: Net) -> bool:
     """An import renews the proof of messages that the receiver has already (P113, P304; bug 1007)."""
     begin(net)
@@ -107,6 +111,7 @@ def imported_proof(net: Net) -> bool:
     return bool(shop.peer("bank") == dict(received=1, waiting=0, ready=0, sent=0) and is_sound(net))
 
 
+@case("landing")
 def wrong_payee(net: Net) -> bool:
     """Payments that leave the same head are not taken for each other, before or after they expire (P306; bug 1011)."""
     begin(net)
@@ -146,6 +151,7 @@ def wrong_payee(net: Net) -> bool:
     return bool(is_sound(net))
 
 
+@case("landing")
 def unread_mail(net: Net) -> bool:
     """Nothing says that no message waits while one may, and a restart alone casts no doubt (P113; bug 1018)."""
     begin(net)
@@ -167,6 +173,7 @@ def unread_mail(net: Net) -> bool:
     return bool(west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 280 and is_sound(net))
 
 
+@case("landing")
 def backlog(net: Net) -> bool:
     """More payments wait than the rules have fuel for (P111, P114; bug 1026)."""
     begin(net, 86400)
@@ -181,6 +188,7 @@ def backlog(net: Net) -> bool:
     return bool(paid == [10] * 10 and west.chain.peer("east")["received"] == len(payees) and is_sound(net))
 
 
+@case("landing")
 def idle_mailbox(net: Net) -> bool:
     """A chain goes on although its gateway loses its disk after an idle day (bug 1220)."""
     begin(net)
@@ -210,6 +218,7 @@ def has_inherited_a_proof(server: Server) -> bool:
     return any(json.loads(it.read_text())["tips"] for it in server.data.glob("inherited.json"))
 
 
+@case("landing")
 def inherited_mailbox(net: Net) -> bool:
     """An idle chain's mailbox outlasts damage, every disk, and two changes of the validators (bug 1220)."""
     begin(net)
@@ -239,6 +248,7 @@ def inherited_mailbox(net: Net) -> bool:
     return bool(bank.make(b"")["number"] == 3 and bank.peer("shop")["sent"] == 1)
 
 
+@case("landing")
 def crossing_mail(net: Net) -> bool:
     """A final block's letters cannot be written before the gateway follows a change, and it then dies (bug 1222)."""
     begin(net)
@@ -257,6 +267,7 @@ def crossing_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == [b"payment"]
 
 
+@case("landing")
 def slips(net: Net) -> bool:
     """No command writes its output over a key or a ledger, and each still replaces its own (bug 1221)."""
     begin(net, 86400)
@@ -287,6 +298,7 @@ def slips(net: Net) -> bool:
     return bool(net.ask(net.v[0], "/v1/chains/plain")["got"]["included"]["number"] == 2)
 
 
+@case("landing")
 def change_after_a_lead(net: Net) -> bool:
     """Clocks were once ahead, and relay time still is. A chain with messages goes on after a change (P64; bug 1800)."""
     begin(net, 86400)
@@ -304,9 +316,3 @@ def change_after_a_lead(net: Net) -> bool:
         v.clock(0)
     change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
     return bool(bank.make(b"after the change")["header"]["mail"]["time_ms"] > ahead_ms)
-
-
-CASES = (
-    *(queued_mail, foreign_mail, imported_proof, wrong_payee, unread_mail, backlog),
-    *(idle_mailbox, inherited_mailbox, crossing_mail, slips, change_after_a_lead),
-)

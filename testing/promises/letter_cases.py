@@ -9,6 +9,7 @@ from kept_mail_cases import begin, change_validators, hand_over, outlast, says, 
 from mail_cases import Bank, is_sound, make_people
 from net import Net, Server
 from postman import ZERO, Chain, sending, until
+from registry import case
 
 PAYMENTS = [b"payment %d" % number for number in range(4)]
 AT_HOME = "transfer", "--from", "ann.key", "--to", "bob.key", "--amount", 5
@@ -60,17 +61,20 @@ def after_a_drop(net: Net, dropped: list[bytes], final: list[bytes]) -> list[byt
     return hand_over(bank, shop, 0)
 
 
+@case("landing")
 def dropped_mail(net: Net) -> bool:
     """A dropped block has only the first message of the final block with its number (P113; bug 1160)."""
     return after_a_drop(net, [paying(0)], [paying(0, 1), paying(2)]) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def shifted_mail(net: Net) -> bool:
     """A dropped block's messages are spread over several final ones (P113; bug 1360)."""
     final = [b"nothing", paying(0), paying(1, 2)]
     return after_a_drop(net, [paying(0, 1)], final) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def half_proven_mail(net: Net) -> bool:
     """A lost message to one receiver does not hold back a block's letter to another (P113; bug 1363)."""
     begin(net)
@@ -95,6 +99,7 @@ def half_proven_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:1] and is_sound(net)
 
 
+@case("landing")
 def damaged_mail(net: Net) -> bool:
     """A running gateway mends a file of sent letters that nobody reads (P113; bug 1361)."""
     begin(net)
@@ -106,6 +111,7 @@ def damaged_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:1]
 
 
+@case("landing")
 def vanished_mail(net: Net) -> bool:
     """A file of sent letters is gone after a restart, and nobody asks for it within its day (P113; bug 1411)."""
     begin(net, 30)
@@ -118,6 +124,7 @@ def vanished_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def archived_mail(net: Net) -> bool:
     """After their day, an untaken message is left only in the sender's archive (P113; bug 1621)."""
     begin(net)
@@ -132,6 +139,7 @@ def archived_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:2] and is_sound(net)
 
 
+@case("landing")
 def imported_mailbox(net: Net) -> bool:
     """Only a backup of the folder `mail` has the chain's newest mailbox (P301; bug 1181)."""
     begin(net)
@@ -150,6 +158,7 @@ def imported_mailbox(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def longer_letter(net: Net) -> bool:
     """A backup has a longer letter under the same name, and a repeated import mends a file (bugs 1624, 1625)."""
     begin(net, 86400)
@@ -175,6 +184,7 @@ def longer_letter(net: Net) -> bool:
     return bool(ready == (2, 2) and shop.make(b"", "take=bank:2") and is_sound(net))
 
 
+@case("landing")
 def overlapping_letters(net: Net) -> bool:
     """Backups have left three letters that overlap, and a block takes all but the last message (P113; bug 1625)."""
     begin(net, 86400)
@@ -196,6 +206,7 @@ def overlapping_letters(net: Net) -> bool:
     return bool(shop.peer("bank")["ready"] == 1)
 
 
+@case("landing")
 def overlaid_mailbox(net: Net) -> bool:
     """A backup is copied over the folder that has the chain's only mailbox (P89, P301; bug 1167)."""
     begin(net)
@@ -212,6 +223,7 @@ def overlaid_mailbox(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def repeated_import(net: Net) -> bool:
     """Neither an import nor its repeat gets 200 until the letter is on disk (P304; bug 1164)."""
     begin(net, 86400)
@@ -229,6 +241,7 @@ def repeated_import(net: Net) -> bool:
     return bool(shop.peer("bank")["ready"] == 1 and is_sound(net))
 
 
+@case("landing")
 def silent_partner(net: Net) -> bool:
     """An idle partner has never paid. The validators show that, or else an import does (P304; bug 1166)."""
     begin(net)
@@ -257,6 +270,7 @@ def silent_partner(net: Net) -> bool:
     return bool(is_sound(net))
 
 
+@case("long")
 def renewed_silence(net: Net) -> bool:
     """An idle chain still proves that it has sent nothing when its epoch's keys no longer count (bug 1166)."""
     begin(net)
@@ -269,6 +283,7 @@ def renewed_silence(net: Net) -> bool:
     return bool(imported == {"from": "bank", "first": 0, "next": 0})
 
 
+@case("landing")
 def proofless_sync(net: Net) -> bool:
     """An old ledger catches up over a block that the archive holds without a proof (P307; bug 1162)."""
     begin(net)
@@ -291,6 +306,7 @@ def proofless_sync(net: Net) -> bool:
     return blocks[-1]["head"] in says(east, 0, "sync")
 
 
+@case("landing")
 def busy_partner(net: Net) -> bool:
     """A block that cannot take all payments takes some from each partner (P111; bug 1362)."""
     begin(net, 86400)
@@ -305,6 +321,7 @@ def busy_partner(net: Net) -> bool:
     return bool(west.chain.peer("north")["received"] == 3 < west.chain.peer("east")["received"] and is_sound(net))
 
 
+@case("landing")
 def current_inbox(net: Net) -> bool:
     """The inbox has all that was final when it was asked, also at once after a restart or a pause (bug 1525)."""
     net.n = 4
@@ -331,6 +348,7 @@ def current_inbox(net: Net) -> bool:
     return inbox.status == 503 or "shop" in inbox.json()["peers"]
 
 
+@case("landing")
 def unfetched_partner(net: Net) -> bool:
     """`receive` does not say that nothing waits from a partner whose letters nobody fetches (bug 1523)."""
     net.n = 4
@@ -347,6 +365,7 @@ def unfetched_partner(net: Net) -> bool:
     return bool(west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 5)
 
 
+@case("long")
 def outbox_past_a_stranded_message(net: Net) -> bool:
     """The sixth of seven messages is lost, so after a change the fifth has no proof. The outbox gives all others, and
     the inbox shows that a short letter was not the last (P304; bug 2100)."""
@@ -366,6 +385,7 @@ def outbox_past_a_stranded_message(net: Net) -> bool:
     return PAYMENTS[2] in letter and PAYMENTS[0] not in letter
 
 
+@case("long")
 def unread_proof_of_a_letter(net: Net) -> bool:
     """Messages whose proof needs a file that cannot be read are not passed over (P304; bug 2062)."""
     begin(net, 10)
@@ -392,11 +412,3 @@ def unread_proof_of_a_letter(net: Net) -> bool:
         answers.add((got.status, PAYMENTS[0] in got.body))
     print("the statuses, and whether each had the first message:", answers)
     return (503, False) in answers and answers <= {(200, True), (503, False)}
-
-
-CASES = (
-    *(current_inbox, unfetched_partner, outbox_past_a_stranded_message, unread_proof_of_a_letter),
-    *(dropped_mail, shifted_mail, half_proven_mail, damaged_mail, overlaid_mailbox),
-    *(repeated_import, silent_partner, renewed_silence, proofless_sync, busy_partner),
-    *(vanished_mail, archived_mail, imported_mailbox, longer_letter, overlapping_letters),
-)

@@ -13,6 +13,7 @@ import changes
 from acts import bring_back, each
 from net import Server, at_once
 from postman import ZERO, Chain, head_after, order, sending, streams, until
+from registry import case
 
 
 class Correspondence:
@@ -123,6 +124,7 @@ def all_has_crossed(net, banks, post):
     return arrived and sum(sums.values()) == 9 * Bank.FUNDS and all(it.paid > 5 for it in banks) and is_sound(net)
 
 
+@case("long")
 def money_crosses(net):
     """Money and messages cross while validators and gateways are killed, paused, wiped and rolled back (P111, P112)."""
     rng = net.rng = random.Random(f"{net.act} {os.environ.get('SEED', 1)}")
@@ -148,6 +150,7 @@ def money_crosses(net):
     return all_has_crossed(net, banks, post)
 
 
+@case("long")
 def mail_outlives(net):
     """An idle sender's messages outlive its bundles, two changes of validators and lost disks (P113)."""
     net.n, net.retention_s = 4, 20
@@ -204,6 +207,7 @@ def mail_outlives(net):
     return post.arrives() and is_sound(net)
 
 
+@case("landing")
 def mail_answers(net):
     """Retries, wrong times, invented receivers and trapping messages get the answers that api.md gives (P114)."""
     net.n = 4
@@ -252,6 +256,3 @@ def mail_answers(net):
     assert waiting == [{"from": "b", "number": 0, "payload": b"thanks".hex()}]
     until("what was taken is gone", lambda: not list(b.gateway.data.glob("mail/in/*")), 30)
     return b.make(b"")["number"] == 4 and is_sound(net)
-
-
-CASES = money_crosses, mail_outlives, mail_answers

@@ -15,6 +15,7 @@ from typing import Any, Callable
 
 from net import HERE, Net, Server, rules
 from postman import until
+from registry import case
 
 MODULE = HERE / "hashing.wat"
 QUEUE = 64
@@ -112,22 +113,26 @@ def against_a_queue(net: Net, orders: list[tuple[str, str, set[str]]], count: in
     return all(held)
 
 
+@case("long")
 def every_order(net: Net) -> bool:
     """Each order of the registrar and the owner meets a full queue."""
     return against_a_queue(net, ORDERS, QUEUE, 120)
 
 
+@case("landing")
 def cut_time(net: Net) -> bool:
     """A cut of fuel spares the blocks of the window, and one of time drops those that are too slow (bug 1022)."""
     orders = [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1", EITHER)]
     return against_a_queue(net, orders, 10, 250)
 
 
+@case("long", open_bug=303)
 def cut_time_spares_a_queue(net: Net) -> bool:
     """A cut of time drops no block that has got 200 (bug 303)."""
     return against_a_queue(net, [("owner", "limits --cpu-ms 1", FINAL)], 30, 250)
 
 
+@case("landing")
 def spared_queue(net: Net) -> bool:
     """Lower limits drop no block beyond the window, and `--from` makes room in a full quota (bug 303)."""
     held = against_a_queue(net, [("registrar", "limits --bundle-bytes 4", FINAL)], 30, 1)
@@ -142,6 +147,7 @@ def spared_queue(net: Net) -> bool:
     return held
 
 
+@case("landing")
 def cold_gateway(net: Net) -> bool:
     """A gateway without compiled rules refuses a slow block, or drops one that it has not run (bug 1023)."""
     net.n = 4
@@ -154,6 +160,7 @@ def cold_gateway(net: Net) -> bool:
     return is_refused and ends(net, gateway, queue_up(net, gateway, bundle, 2)) == {"dropped": 2}
 
 
+@case("landing")
 def workerless_gateway(net: Net) -> bool:
     """A gateway that can start no worker is not ready, until it can again (P92; bug 1562)."""
     net.n = 4
@@ -172,6 +179,7 @@ def workerless_gateway(net: Net) -> bool:
         return post(net, gateway, bytes(4), "wait=final")[0] == 200
 
 
+@case("long")
 def slow_for_a_group(net: Net) -> bool:
     """Among 61, a group and its spares are under a third. The gateway then times the block, also after a restart."""
     net.n = 61
@@ -222,6 +230,7 @@ def behind_proxies(
     return "--module-quota", json.loads(genesis)["params"]["total_module_bytes"] * 2 // 3
 
 
+@case("long")
 def overtaken_order(net: Net) -> bool:
     """Another order takes the room just as a signature leaves. What is then rejected never comes back (bug 1019)."""
     kept: set[bytes] = set()
@@ -248,6 +257,7 @@ def overtaken_order(net: Net) -> bool:
     return stays_rejected("limits", "other") & stays_rejected("register", "new", MODULE, "--producer", net.keys["a"])
 
 
+@case("landing")
 def unseen_registration(net: Net) -> bool:
     """A registration takes effect unseen, and each later try comes after its last height (bug 1900)."""
     signed_at: list[float] = []
@@ -278,6 +288,7 @@ def unseen_registration(net: Net) -> bool:
     return bool(done["code"] == 0 and net.cli("chain", "show", "new")["code"] == 0)
 
 
+@case("landing")
 def second_cut(net: Net) -> bool:
     """Under version 2, a slowed chain's second cut is as complete as its first (bug 1560)."""
     net.n, net.version = 4, 2
@@ -289,6 +300,7 @@ def second_cut(net: Net) -> bool:
     return all(end["code"] == 0 for end in ends)
 
 
+@case("landing")
 def rejected_order(net: Net) -> bool:
     """Proxies keep the requests of a rejected registration, and deliver them once it would fit (P265; bug 1019)."""
     kept: set[bytes] = set()
@@ -301,9 +313,3 @@ def rejected_order(net: Net) -> bool:
     late = {net.ask(net.v[0], "/v1/orders", body)["status"] for body in list(kept)}
     print("the late requests:", late)
     return late == {422}
-
-
-CASES = (
-    *(every_order, cut_time, cut_time_spares_a_queue, spared_queue, cold_gateway, workerless_gateway, slow_for_a_group),
-    *(rejected_order, overtaken_order, unseen_registration, second_cut),
-)

@@ -9,6 +9,7 @@ from kept_mail_cases import begin, hand_over, outlast, wait_until_gone
 from letter_cases import PAYMENTS, give_archive, paying
 from net import Net
 from postman import Chain, sending, until
+from registry import case
 from restore_cases import bad_sector, flip, with_an_inner_archive
 
 
@@ -17,6 +18,7 @@ def exported(bank: Chain) -> list[bytes]:
     return [it for it in PAYMENTS if it in letter]
 
 
+@case("landing")
 def one_damaged_letter(net: Net) -> bool:
     """A damaged file loses only its own messages, and none if the archive has them (P113; bug 2040)."""
     begin(net)
@@ -31,6 +33,7 @@ def one_damaged_letter(net: Net) -> bool:
     return letters == [PAYMENTS[1:3], PAYMENTS[:3]]
 
 
+@case("long")
 def implied_mail_of_a_late_disk(net: Net) -> bool:
     """An import brings the messages of blocks without proofs, also at a later try (P113; bug 2041)."""
     begin(net, 10)
@@ -53,6 +56,7 @@ def implied_mail_of_a_late_disk(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:3]
 
 
+@case("long")
 def mail_of_an_unfinished_restore(net: Net) -> bool:
     """No message is called lost while the backup that may have it is still to be read (P113; bug 2042)."""
     begin(net)
@@ -72,6 +76,7 @@ def mail_of_an_unfinished_restore(net: Net) -> bool:
     return early.status == 503 and b"`import`" in early.body and exported(bank) == PAYMENTS[1:2]
 
 
+@case("landing")
 def mailboxes_of_one_name(net: Net) -> bool:
     """A backup's mailbox is taken although an older one has its name, as all have in version 2 (P301; bug 2044)."""
     begin(net, 86400)
@@ -99,6 +104,7 @@ def mailboxes_of_one_name(net: Net) -> bool:
     return True
 
 
+@case("long")
 def letters_that_come_back(net: Net) -> bool:
     """Messages are found again once their disk, or their file, is back (P113; bugs 2060, 2063)."""
     begin(net, 10)
@@ -119,6 +125,7 @@ def letters_that_come_back(net: Net) -> bool:
     return early.status == 503 and b"`import`" in early.body
 
 
+@case("long")
 def read_of_an_absent_archive(net: Net) -> bool:
     """A read while the archive's disk is away makes no block count as lost (P239; bug 2081)."""
     begin(net, 10)
@@ -138,6 +145,7 @@ def read_of_an_absent_archive(net: Net) -> bool:
         return b"gateway_archive_lost_blocks 0\n" in metrics.read()
 
 
+@case("long")
 def bundle_of_an_unfinished_restore(net: Net) -> bool:
     """A bundle is not called expired while the backup's file is still to be read (P116; bug 2074)."""
     begin(net, 10)
@@ -151,6 +159,7 @@ def bundle_of_an_unfinished_restore(net: Net) -> bool:
     return bool(bank.call(f"/v1/blocks/{block['id']}/bundle").status == 503)
 
 
+@case("long", open_bug=2074)
 def status_behind_a_damaged_proof(net: Net) -> bool:
     """Nor is a block whose proof is damaged there, and which its child's proof implies (bug 2074)."""
     begin(net, 10)
@@ -167,6 +176,7 @@ def status_behind_a_damaged_proof(net: Net) -> bool:
     return bool(answer.status == 200)
 
 
+@case("long")
 def letter_for_two_comes_back(net: Net) -> bool:
     """A file that is back is kept until both its receivers have their messages (P113; bug 2090)."""
     begin(net, 10)
@@ -185,6 +195,7 @@ def letter_for_two_comes_back(net: Net) -> bool:
     return b"for the cafe" in bank.insist("/outbox/cafe?after=0").body
 
 
+@case("long", open_bug=2095)
 def cut_below_mail(net: Net) -> bool:
     """A cut that is too deep for mail is refused, or a raise before it begins undoes it (P68; bug 2095)."""
     begin(net, 86400)
@@ -198,10 +209,3 @@ def cut_below_mail(net: Net) -> bool:
             return False
         bank.make(b"block %d" % number)
     return True
-
-
-CASES = (
-    *(status_behind_a_damaged_proof, letter_for_two_comes_back, cut_below_mail),
-    *(one_damaged_letter, implied_mail_of_a_late_disk, mail_of_an_unfinished_restore, mailboxes_of_one_name),
-    *(letters_that_come_back, read_of_an_absent_archive, bundle_of_an_unfinished_restore),
-)

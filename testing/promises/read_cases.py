@@ -9,6 +9,7 @@ from clients import Producer, drain, read, watch_everything
 from fixes import move_api
 from net import Net, Server, at_once, rules
 from pages import history, keep_archive, read_archive, read_pages, verdict
+from registry import case
 
 
 def ask_for_stages(net: Net, servers: list[Server]) -> None:
@@ -42,6 +43,7 @@ def forge(net: Net) -> None:
         sleep(1)
 
 
+@case("long")
 def proven_stages(net: Net) -> bool:
     """One liar twists answers, one replays true proofs, and both back a forgery. Others fail too (P117)."""
     net.found({i: ["back-invalid"] for i in (5, 6)}, cuttable=[0])
@@ -66,6 +68,7 @@ def proven_stages(net: Net) -> bool:
     return verdict(history(net))
 
 
+@case("long")
 def archives(net: Net) -> bool:
     """Each gateway has a fault of its own. Once validators have pruned, each archive must give every block (P116)."""
     net.n, net.retention_s = 4, 30
@@ -119,6 +122,7 @@ def move(net: Net, server: Server, tells_first: bool = False) -> None:
     server.start()
 
 
+@case("long")
 def movers(net: Net) -> bool:
     """All seven move, and some twice, while one validator and one gateway miss it or forget it (P118).
     The last stops first like the others, and then finds nobody where its genesis says (bug 761)."""
@@ -152,6 +156,7 @@ def movers(net: Net) -> bool:
     return verdict(history(net))
 
 
+@case("long")
 def stalling_leaders(net: Net) -> bool:
     """Of thirteen, two withhold their proposals, and two more are always paused. Later three are (P11, P12)."""
     net.n = 13
@@ -165,6 +170,7 @@ def stalling_leaders(net: Net) -> bool:
     return verdict(history(net))
 
 
+@case("long")
 def parcels(net: Net) -> bool:
     """Among 96, 16 serve false chunks or none, and 15 more are killed or paused. Any may be a depot (P3, P11)."""
     net.n, net.checkers = 96, 1
@@ -180,6 +186,3 @@ def parcels(net: Net) -> bool:
         each(Server.start, victims)
     drain(net, [producer])
     return verdict(history(net))
-
-
-CASES = proven_stages, archives, movers, stalling_leaders, parcels

@@ -15,6 +15,7 @@ from letter_cases import PAYMENTS, give_archive, paying, queue
 from mail_cases import is_sound
 from net import HERE, Net, Server
 from postman import Chain, sending, until
+from registry import case
 
 Damage = Callable[[Path], None]
 
@@ -76,6 +77,7 @@ def restores(net: Net, trials: list[tuple[str, Damage]]) -> bool:
     return not failed
 
 
+@case("landing")
 def damaged_data(net: Net) -> bool:
     """An import mends files that are no text or cannot be read, and a damaged list of twins stops no start
     (bugs 1941, 1942)."""
@@ -85,6 +87,7 @@ def damaged_data(net: Net) -> bool:
     )
 
 
+@case("landing")
 def damaged_backup(net: Net) -> bool:
     """A backup gives its blocks although its owner or its genesis is damaged (bug 1943)."""
     trials = [
@@ -96,6 +99,7 @@ def damaged_backup(net: Net) -> bool:
     return restores(net, [*trials, ("import/epoch-2/genesis.json", flip(0))])
 
 
+@case("landing")
 def changed_digits(net: Net) -> bool:
     """Files without checksums are mended although they still parse (P89, P283; bug 1847)."""
     twins, genesis, owner = other_digits('":'), other_digits('"nonce"'), other_digits(" (?=.{64})")
@@ -103,6 +107,7 @@ def changed_digits(net: Net) -> bool:
     return restores(net, [*trials, *((f"import/{name}", it) for name, it in trials), ("./epoch-2/twins.json", twins)])
 
 
+@case("landing")
 def inner_archive(net: Net) -> bool:
     """A backup mends, and restores, an archive that lies in the data directory (P89; bug 1846)."""
     begin(net, 10)
@@ -138,6 +143,7 @@ def ends_its_import(net: Net, name: str, damage: Damage) -> bool:
     return bool(gateway.whole() and (gateway.data / "imported-1").exists())
 
 
+@case("landing")
 def emptied_inner_archive(net: Net) -> bool:
     """The backup has the archive's folder, but none of its files (bug 1883)."""
 
@@ -148,6 +154,7 @@ def emptied_inner_archive(net: Net) -> bool:
     return ends_its_import(net, "import/archive", empty)
 
 
+@case("landing")
 def inner_archives_owner(net: Net) -> bool:
     """The backup mends the archive's owner (P89; bug 1884)."""
     return ends_its_import(net, "archive/owner", other_digits(":"))
@@ -161,6 +168,7 @@ def with_an_inner_archive(net: Net, name: str) -> Chain:
     return chain
 
 
+@case("landing")
 def whose_inner_archive(net: Net) -> bool:
     """An archive's proofs tell a damaged owner from another chain's, which is never replaced (bug 1884)."""
     begin(net, 86400)
@@ -185,6 +193,7 @@ def whose_inner_archive(net: Net) -> bool:
     return all((archive / it).read_bytes() == (theirs / it).read_bytes() for it in ("owner", "final/0/1.json"))
 
 
+@case("long")
 def implied_in_a_backup(net: Net) -> bool:
     """A restored gateway never calls a block expired that its archive has without a proof (bug 2120)."""
     begin(net, 10)
@@ -205,6 +214,7 @@ def implied_in_a_backup(net: Net) -> bool:
     return bool(first.status == 200 and first.json()["stage"] == "final")
 
 
+@case("landing")
 def line_on_a_full_disk(net: Net) -> bool:
     """Lost blocks keep their places through a start on a full disk (P53; bug 2121)."""
     gateway, first = slow_chain(net)
@@ -221,6 +231,7 @@ def line_on_a_full_disk(net: Net) -> bool:
     return post_line(net, gateway, ids[16], bundles[17:20]) == ids[17:20]
 
 
+@case("landing")
 def later_epochs_mail(net: Net) -> bool:
     """A backup of `mail` from a later epoch than the genesis is taken, but not if it is another network's
     (bug 1582)."""
@@ -249,6 +260,7 @@ def later_epochs_mail(net: Net) -> bool:
     return b"real 0" in bank.insist("/outbox/shop?after=0").body
 
 
+@case("landing")
 def implied_mail(net: Net) -> bool:
     """The sender's archive has untaken messages in blocks whose proofs it never got (P113; bug 1621)."""
     begin(net, 10)
@@ -266,6 +278,7 @@ def implied_mail(net: Net) -> bool:
     return hand_over(bank, shop, 0) == PAYMENTS[:3] and is_sound(net)
 
 
+@case("landing")
 def messages_far_from_a_lost_one(net: Net) -> bool:
     """After a change, the loss of the sixth message strands at most the fifth, with which it shares a subtree
     (P113; bug 1528)."""
@@ -285,6 +298,7 @@ def messages_far_from_a_lost_one(net: Net) -> bool:
     return bool(shop.peer("bank")["received"] == 4)
 
 
+@case("landing")
 def late_archive(net: Net) -> bool:
     """A gateway stops once another folder has taken its archive's place. Nor does an alert advise a copy over
     it (P247; bugs 1840, 1841)."""
@@ -300,6 +314,7 @@ def late_archive(net: Net) -> bool:
     return "Start it again" in gateway.last_words() and "`import`" in advice
 
 
+@case("landing")
 def absent_archive(net: Net) -> bool:
     """No archive is begun in the mount point of a disk that is away (P238; bugs 1860, 1947)."""
     begin(net, 10)
@@ -318,6 +333,7 @@ def absent_archive(net: Net) -> bool:
     return bool(gateway.whole())
 
 
+@case("long")
 def mail_behind_a_gap(net: Net) -> bool:
     """A new disk's first answer has a message from an imported archive with a long gap (bugs 1862 to 1864)."""
     begin(net, 10)
@@ -336,6 +352,7 @@ def mail_behind_a_gap(net: Net) -> bool:
     return PAYMENTS[0] in bank.insist("/outbox/shop?after=0").body
 
 
+@case("landing")
 def mail_below_the_tip(net: Net) -> bool:
     """A standby's outbox has the messages of the blocks below the tip at once (P211; bug 1866)."""
     begin(net, 86400)
@@ -347,6 +364,7 @@ def mail_below_the_tip(net: Net) -> bool:
     return PAYMENTS[1] in bank.insist("/outbox/shop?after=0").body
 
 
+@case("landing")
 def backups_of_a_later_epoch(net: Net) -> bool:
     """An old genesis restores a later epoch's backup, and its `mail` also after an outage (bugs 1861, 1865)."""
     begin(net, 86400)
@@ -373,6 +391,7 @@ def backups_of_a_later_epoch(net: Net) -> bool:
     return bool(gateway.whole())
 
 
+@case("landing")
 def mail_after_a_pause(net: Net) -> bool:
     """A standby's outbox and inbox miss no block of its own chain that was final when they were asked (P211;
     bug 1823)."""
@@ -396,6 +415,7 @@ def mail_after_a_pause(net: Net) -> bool:
     return hand_over(bank, shop, 0)[:1] == PAYMENTS[:1]
 
 
+@case("landing")
 def closed_by_readyz(net: Net) -> bool:
     """A closed epoch's validator is ready, and on a new disk only once it has its data back (P60; bug 1944)."""
     begin(net, 86400)
@@ -409,6 +429,7 @@ def closed_by_readyz(net: Net) -> bool:
     return bool(until("it is ready", lambda: net.ask(old[0], "/readyz")["status"] == 200, 120))
 
 
+@case("long")
 def import_of_a_late_disk(net: Net) -> bool:
     """The outbox calls no message lost while an archive's import has failed (P113; bug 1891)."""
     begin(net, 10)
@@ -442,11 +463,13 @@ def refuses_a_mount_point(net: Net, prepare: Callable[[Server], object]) -> bool
     return not gateway.whole(20) and "not mounted" in gateway.last_words()
 
 
+@case("landing")
 def marked_mount_point(net: Net) -> bool:
     """No archive is begun in a mount point that has a file (P116; bug 1892)."""
     return refuses_a_mount_point(net, lambda it: (it.home / "archive/NOT_MOUNTED").touch())
 
 
+@case("landing")
 def mount_point_after_a_restore(net: Net) -> bool:
     """Nor by a gateway that is restored from a backup. The error's advice works although that stays in place."""
 
@@ -464,6 +487,7 @@ def mount_point_after_a_restore(net: Net) -> bool:
     return bool(gateway.whole())
 
 
+@case("landing")
 def restart_after_a_later_backup(net: Net) -> bool:
     """A gateway that restored a later epoch's backup needs the old validators no more (P109; bug 1893)."""
     begin(net, 86400)
@@ -481,12 +505,3 @@ def restart_after_a_later_backup(net: Net) -> bool:
     each(Server.kill, [gateway, *old])
     gateway.start()
     return bool(gateway.whole(20))
-
-
-CASES = (
-    *(import_of_a_late_disk, marked_mount_point, mount_point_after_a_restore, restart_after_a_later_backup),
-    *(damaged_data, damaged_backup, later_epochs_mail, implied_mail, messages_far_from_a_lost_one),
-    *(late_archive, mail_after_a_pause, closed_by_readyz, changed_digits, inner_archive),
-    *(absent_archive, mail_behind_a_gap, mail_below_the_tip, backups_of_a_later_epoch),
-    *(emptied_inner_archive, inner_archives_owner, whose_inner_archive, implied_in_a_backup, line_on_a_full_disk),
-)

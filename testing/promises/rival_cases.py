@@ -10,6 +10,7 @@ from kept_mail_cases import begin, wait_until_gone
 from letter_cases import PAYMENTS, paying, queue
 from net import Net, Server
 from postman import POSTMAN, ZERO, Chain, sending, until
+from registry import case
 
 
 def two_gateways(net: Net, module: str = POSTMAN) -> tuple[Chain, list[Server], str]:
@@ -23,6 +24,7 @@ def speed_up(net: Net) -> None:
     update(net, "limits", "bank", "--key", "registrar.key", "--interval-ms", 200)
 
 
+@case("long")
 def stored_behind_a_rival(net: Net) -> bool:
     """A stored body is not refused for a rival that is not included (P39; bug 2020)."""
     bank, gateways, parent = two_gateways(net)
@@ -38,6 +40,7 @@ def stored_behind_a_rival(net: Net) -> bool:
     return until("one has lost", lambda: sorted(bank.call(path, it).status for it in bundles) == [200, 409], 20)
 
 
+@case("long")
 def stored_on_the_parents_twin(net: Net) -> bool:
     """The same for a body that is stored on the parent's twin (bug 2064)."""
     bank, gateways, base = two_gateways(net)
@@ -50,6 +53,7 @@ def stored_on_the_parents_twin(net: Net) -> bool:
     return bank.call(f"/prepare?parent={parents[1]}", b"pay 100").status == 503
 
 
+@case("long", open_bug=2020)
 def queued_behind_a_rival(net: Net) -> bool:
     """The same for a body that has not left another gateway (bug 2020)."""
     bank, (first, standby), parent = two_gateways(net, net.module(1))
@@ -63,6 +67,7 @@ def queued_behind_a_rival(net: Net) -> bool:
     return bank.call(f"/blocks?parent={parent}", bundle).status != 409
 
 
+@case("landing")
 def letter_of_a_twin(net: Net) -> bool:
     """The letter of a block that is final in another envelope is that envelope's (P304; bug 2021)."""
     bank, gateways, parent = two_gateways(net)
@@ -82,6 +87,7 @@ def letter_of_a_twin(net: Net) -> bool:
     return ids[0] != ids[1]
 
 
+@case("long", open_bug=2022)
 def repeat_in_the_dark(net: Net) -> bool:
     """A gateway that cannot ask gives no stage of a repeated block that is out of date (P211; bug 2022)."""
     bank, (first, standby), parent = two_gateways(net)
@@ -99,6 +105,7 @@ def repeat_in_the_dark(net: Net) -> bool:
     return bool(status["stage"] != "received")
 
 
+@case("landing")
 def count_after_a_restart(net: Net) -> bool:
     """An earlier parent's inbox counts messages that were taken after the count was saved (P211; bug 2023)."""
     begin(net, 86400)
@@ -120,6 +127,7 @@ def count_after_a_restart(net: Net) -> bool:
     return bool(shop.insist(f"/inbox?parent={parent}").json()["peers"]["bank"]["waiting"] == 1)
 
 
+@case("long")
 def outbox_before_the_queue(net: Net, paused: int = 0) -> bool:
     """Just after a start, the outbox passes over no message of a queued block whose proof is gone (P113; bug 2043)."""
     begin(net, 10)
@@ -144,11 +152,13 @@ def outbox_before_the_queue(net: Net, paused: int = 0) -> bool:
     return True
 
 
+@case("long")
 def outbox_beside_a_paused_validator(net: Net) -> bool:
     """The same, and the search for expired letters does not wait for a silent validator (bug 2048)."""
     return outbox_before_the_queue(net, paused=1)
 
 
+@case("long", open_bug=2093)
 def beside_waiting_rivals(net: Net) -> bool:
     """Posts that will get `wrong-parent` keep no sound post out (bug 2093)."""
     begin(net, 86400)
@@ -161,10 +171,3 @@ def beside_waiting_rivals(net: Net) -> bool:
     status = net.ask(gateway, f"{path}?parent={ids[-1]}", bytes(4_900_000))["status"]
     assert status in (200, 429)
     return bool(status == 200)
-
-
-CASES = (
-    beside_waiting_rivals,
-    *(stored_behind_a_rival, stored_on_the_parents_twin, queued_behind_a_rival, letter_of_a_twin, repeat_in_the_dark),
-    *(count_after_a_restart, outbox_before_the_queue, outbox_beside_a_paused_validator),
-)

@@ -11,8 +11,10 @@ from kept_mail_cases import begin, change_validators
 from letter_cases import queue
 from net import HERE, Net, Server, at_once
 from postman import POSTMAN, ZERO, Chain, sending, until
+from registry import case
 
 
+@case("landing")
 def past_a_deadline(net: Net) -> bool:
     """A stored body is not called invalid once its deadline has passed (P114; bug 1851)."""
     begin(net, 86400)
@@ -28,6 +30,7 @@ def past_a_deadline(net: Net) -> bool:
     return shop.insist(f"/prepare?parent={parent}", body).body == bundle
 
 
+@case("landing")
 def two_takes_at_once(net: Net) -> bool:
     """Of two posts that wait at two gateways, only the one whose `take` is final gets 200 (P303; bug 1854)."""
     begin(net, 86400)
@@ -49,6 +52,7 @@ def two_takes_at_once(net: Net) -> bool:
     return sorted(at_once(send, posts)) == [200, 409]
 
 
+@case("landing")
 def undecided_parent(net: Net) -> bool:
     """A parent that may still win against its twin is not called expired (P40; bug 1855)."""
     begin(net, 86400)
@@ -61,6 +65,7 @@ def undecided_parent(net: Net) -> bool:
     return shop.call(f"/prepare?parent={old}", b"pay 2").status == 503
 
 
+@case("long")
 def new_chain_old_silence(net: Net) -> bool:
     """A chain that was registered after a change does not wait for the old validators (bug 1857)."""
     begin(net, 86400)
@@ -80,6 +85,7 @@ def new_chain_old_silence(net: Net) -> bool:
     return bool(answer["status"] == 200 and (block.get("number"), block.get("stage")) == (1, "final"))
 
 
+@case("landing")
 def rival_like_an_envelope(net: Net) -> bool:
     """On a chain without mail, a rival that looks like an envelope around the winner is only a rival (bug 1882)."""
     begin(net, 86400)
@@ -94,6 +100,7 @@ def rival_like_an_envelope(net: Net) -> bool:
     return bool(notary.insist(f"/prepare?parent={parent}", rival, 409, "wrong-parent"))
 
 
+@case("landing")
 def archived_under_its_first_id(net: Net) -> bool:
     """An archive answers for a final id, although that had a twin in an epoch between (bug 1886)."""
     begin(net, 86400)
@@ -110,6 +117,7 @@ def archived_under_its_first_id(net: Net) -> bool:
     return shop.call(f"/v1/blocks/{block}/proof").status == 200
 
 
+@case("long")
 def final_under_its_first_id(net: Net) -> bool:
     """A block is dropped among five validators, and a standby makes it final among four. Its first gateway
     has its proof and builds on it, also once the bundle has expired (bug 1886)."""
@@ -150,6 +158,7 @@ def second_envelope(net: Net) -> tuple[Chain, str, bytes]:
     return shop, query, shop.insist(f"/prepare?{query}", b"").body
 
 
+@case("long", open_bug=1856)
 def second_envelope_after_a_restart(net: Net) -> bool:
     """A bundle whose messages were left to the gateway stands for the final one after a restart too (bug 1856)."""
     shop, query, bundle = second_envelope(net)
@@ -163,6 +172,7 @@ def second_envelope_after_a_restart(net: Net) -> bool:
     return "code" not in answer
 
 
+@case("landing")
 def wish_after_a_backup(net: Net) -> bool:
     """An old disk gives no 200 to a bundle whose `take` was named after the copy (P303; bug 2061)."""
     shop, query, bundle = second_envelope(net)
@@ -174,6 +184,7 @@ def wish_after_a_backup(net: Net) -> bool:
     return bool(shop.insist(f"/blocks?parent={ZERO}", bundle, 409, "wrong-mail"))
 
 
+@case("long")
 def debt_before_a_start(net: Net) -> bool:
     """After a restart or a failover, no block is taken that would wait 100 s for a heavy one (bug 1858)."""
     begin(net, 86400)
@@ -191,6 +202,7 @@ def debt_before_a_start(net: Net) -> bool:
     return statuses == [429, 429, 200]
 
 
+@case("landing")
 def lost_line_old_silence(net: Net) -> bool:
     """A gateway takes up this epoch's lost blocks while half of the old validators are off (bug 1880)."""
     gateway, _ = slow_chain(net)
@@ -205,10 +217,3 @@ def lost_line_old_silence(net: Net) -> bool:
     gateway.start()
     print(answer := post(net, gateway, b"next", ""))
     return bool(answer.get("parent") == ids[-1])
-
-
-CASES = (
-    *(past_a_deadline, two_takes_at_once, undecided_parent, new_chain_old_silence),
-    *(rival_like_an_envelope, archived_under_its_first_id, final_under_its_first_id),
-    *(second_envelope_after_a_restart, wish_after_a_backup, debt_before_a_start, lost_line_old_silence),
-)

@@ -11,8 +11,10 @@ from kept_mail_cases import begin, change_validators
 from mail_cases import is_sound
 from net import Net, Server
 from postman import ZERO, Chain, until
+from registry import case
 
 
+@case("landing")
 def stored_before_a_change(net: Net) -> bool:
     """A new disk takes up what the last epoch has stored, also behind a final twin (P89; bug 1223)."""
     begin(net, 86400)
@@ -42,6 +44,7 @@ def stored_before_a_change(net: Net) -> bool:
     return bool(is_sound(net))
 
 
+@case("landing")
 def slow_earlier_epoch(net: Net) -> bool:
     """A new disk waits for the last epoch's lists, and then for its blocks however long they take (P89; bug 1627)."""
     gateway, first = slow_chain(net)
@@ -64,6 +67,7 @@ def slow_earlier_epoch(net: Net) -> bool:
     return bool(post(net, gateway, b"a new one", "")["number"] == 3)
 
 
+@case("landing")
 def long_gap_across_a_change(net: Net) -> bool:
     """Three lost blocks in a row keep their places across a change, although their ids change (P53; bug 1583)."""
     gateway, first = slow_chain(net)
@@ -80,6 +84,7 @@ def long_gap_across_a_change(net: Net) -> bool:
     return bool(post(net, gateway, b"a new one", "")["number"] == 23)
 
 
+@case("landing")
 def silent_earlier_epoch(net: Net) -> bool:
     """Only an operator cuts short a new disk's wait for the last epoch. A whole disk waits little (bug 1627)."""
     gateway, first = slow_chain(net)
@@ -105,6 +110,7 @@ def silent_earlier_epoch(net: Net) -> bool:
     return bool(post(net, gateway, b"a new one", "")["number"] == 3)
 
 
+@case("landing")
 def gaps_across_a_change(net: Net) -> bool:
     """A queue crosses without a stored block, one that never left the gateway, and its last (P49; bugs 1182, 1620)."""
     gateway, first = slow_chain(net)
@@ -128,6 +134,7 @@ def gaps_across_a_change(net: Net) -> bool:
     return True
 
 
+@case("long")
 def ended_before_a_change(net: Net) -> bool:
     """A standby takes up no block that the last epoch has included and ended (bug 1410)."""
     net.checkers = 1
@@ -143,6 +150,7 @@ def ended_before_a_change(net: Net) -> bool:
     return not files and net.ask(standby, "/v1/chains/forged/blocks?wait=final", b"\0\0new")["got"]["number"] == 2
 
 
+@case("landing")
 def stored_under_a_new_key(net: Net, restarts: bool = True) -> bool:
     """A block is dropped with its key, and stored again under the next. A backup has only its drop (P89; bug 1400)."""
     gateway, first = slow_chain(net)
@@ -165,13 +173,7 @@ def stored_under_a_new_key(net: Net, restarts: bool = True) -> bool:
     return answer.get("code") == "wrong-parent"
 
 
+@case("landing")
 def joined_under_a_new_key(net: Net) -> bool:
     """The same, while its backers still have it under the retired key (bug 1400)."""
     return stored_under_a_new_key(net, False)
-
-
-CASES = (
-    *(stored_before_a_change, slow_earlier_epoch, long_gap_across_a_change, silent_earlier_epoch),
-    *(gaps_across_a_change, ended_before_a_change),
-    *(stored_under_a_new_key, joined_under_a_new_key),
-)

@@ -9,6 +9,7 @@ from kept_mail_cases import begin, change_validators
 from letter_cases import queue
 from net import Net, Server
 from postman import ZERO, Chain, sending, until
+from registry import case
 
 FIVE = [0, 1, 2, 3, 4]
 
@@ -24,6 +25,7 @@ def stored_line(net: Net, count: int) -> tuple[Server, list[bytes], list[str]]:
     return gateway, bundles, ids
 
 
+@case("landing")
 def twins_by_an_upgrade(net: Net) -> bool:
     """Stored blocks are posted again under new rules. None is said to have lost, by its first id (P38; bug 1520)."""
     gateway, bundles, old = stored_line(net, 6)
@@ -41,6 +43,7 @@ def twins_by_an_upgrade(net: Net) -> bool:
     return not said & {"orphaned", "refused", "expired"}
 
 
+@case("landing")
 def post_on_an_old_id(net: Net) -> bool:
     """A new disk takes a post on the id that a stored block had before a change (P107; bug 1521)."""
     gateway, _, ids = stored_line(net, 8)
@@ -51,6 +54,7 @@ def post_on_an_old_id(net: Net) -> bool:
     return post(net, gateway, b"its child", f"parent={ids[-1]}").get("number") == 9
 
 
+@case("landing")
 def posts_during_a_change(net: Net) -> bool:
     """Many posters do not hold up a crossing, which then forgets no final block (P275, P50; bugs 1527, 1522)."""
     begin(net, 86400)
@@ -74,6 +78,7 @@ def posts_during_a_change(net: Net) -> bool:
     return bool(status == 500)
 
 
+@case("landing")
 def too_old_after_a_restart(net: Net) -> bool:
     """A block that was dropped as too old leaves its parent free after a restart too (P54; bug 1529)."""
     begin(net, 86400)
@@ -86,6 +91,7 @@ def too_old_after_a_restart(net: Net) -> bool:
     return queue(bank, parent, b"its replacement") != old
 
 
+@case("landing")
 def backup_of_an_epoch(net: Net) -> bool:
     """An import is cut short, mends files without checksums, and brings old ids (P49, P283; bugs 1541, 1543, 1544)."""
     gateway, first = slow_chain(net)
@@ -117,6 +123,7 @@ def backup_of_an_epoch(net: Net) -> bool:
     return restore() == "final" and post(net, gateway, b"next", f"parent={ids[-1]}").get("number") == 22
 
 
+@case("landing")
 def foreign_backup(net: Net) -> bool:
     """Another chain's folder `mail` is refused by its letters, and harms nothing without any (P68; bug 1547)."""
     begin(net, 86400)
@@ -132,9 +139,3 @@ def foreign_backup(net: Net) -> bool:
     bring_back([bank.gateway])
     bank.make(b"")
     return bool(until("it keeps its own mailbox", (bank.gateway.data / "mail/mailboxes/2").exists, 20))
-
-
-CASES = (
-    *(twins_by_an_upgrade, post_on_an_old_id, posts_during_a_change, too_old_after_a_restart),
-    *(backup_of_an_epoch, foreign_backup),
-)

@@ -13,6 +13,7 @@ from mail_cases import Bank, haunt, is_sound
 from net import LATTICE, Net, Server
 from pages import keep_archive
 from postman import Chain, head_after, sending, until
+from registry import case
 
 
 def install(net: Net, programs: Path) -> None:
@@ -110,6 +111,7 @@ def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
         assert late.insist(f"/final/{number}?wait_ms=60000").json()["ruling"]["block"] == block
 
 
+@case("long")
 def upgrade(net: Net) -> bool:
     """Final and queued blocks, messages, an archive, ledgers, an offence and three epochs are all kept."""
     install(net, releases.programs(2))
@@ -185,6 +187,3 @@ def upgrade(net: Net) -> bool:
     restart(bank.chain.gateway)
     bank.expect_all_at_the_gateway()
     return bool(held)
-
-
-CASES = (upgrade,)

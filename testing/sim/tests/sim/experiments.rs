@@ -23,22 +23,6 @@ fn every_planted_bug_still_finds_its_line() {
     assert!(quoted >= 12);
 }
 
-/// The table in `experiments/mechanisms` says that this patch switches each mechanism off.
-#[test]
-#[ignore = "nearly every change moves a quoted line, so the long tier runs it"]
-fn the_switches_of_the_mechanisms_still_find_their_lines() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let patch = fs::read_to_string(root.join("experiments/mechanisms/switches.patch")).unwrap();
-    let mut source = String::new();
-    for line in patch.lines() {
-        if let Some(file) = line.strip_prefix("--- a/") {
-            source = fs::read_to_string(root.join(file)).unwrap_or_default();
-        } else if let Some(old) = line.strip_prefix('-').filter(|old| !old.starts_with("-- ")) {
-            assert!(source.lines().any(|line| line == old), "the switches need the line {old:?}");
-        }
-    }
-}
-
 /// The simulator is milder than a real network (bug 49).
 #[test]
 fn ci_plays_every_behaviour_on_real_processes() {
