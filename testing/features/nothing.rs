@@ -1,0 +1,3 @@
+//! Cargo wants a target. See `Cargo.toml`.
+
+fn main() {}
