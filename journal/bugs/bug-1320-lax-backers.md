@@ -68,7 +68,7 @@ A lower threshold gives liars the same power over a healthy chain, since the pro
 
 **The tests** are in `sim/late_scenarios`. `saved_blocks_end_within_a_minute_although_a_third_ignore_the_pace` and
 `accepted_blocks_end_within_a_minute_although_a_third_ignore_the_pace` must pass. `client/tests/deliveries/room.rs` has the real client.
-`a_block_stays_while_all_honest_backers_are_busy_although_half_of_its_group_are_lax`, in `client/src/deliver/tests/holding.rs`, is expected to fail.
+`a_block_stays_while_all_honest_backers_are_busy_although_half_of_its_group_are_lax`, in `producer/src/deliver/tests/holding.rs`, is expected to fail.
 
 On real processes, `scenarios/attacks/lax-backers.toml` passed once on five cores, with a longest wait of 13.5 s. It is too mild to show the bug.
 

@@ -16,7 +16,7 @@ If such blocks then take over 4 s, more copies do not help, and the queue goes t
 Most of the 48 s is the 1.5 s a block after which the honest backers send the chunks that the liars owe.
 
 **Tests.** `sim/tests/idle_backers.rs` has three and eight liars. `client/tests/deliveries/queues.rs` has the real client among idle backers, and among those who are just in time.
-`client/src/deliver/tests.rs` plays seven paces of liars, and a congested queue.
+`producer/src/deliver/tests.rs` plays seven paces of liars, and a congested queue.
 
 **Cost.** Behind a slow parent, a block sends two more copies up to 4 s sooner. A congested queue sends up to ten copies of a block or two. `sim/congestion` and `sim/overload` pass.
 The late scenarios were played in the simulator, without the second fix and with it, and the differences are noise. They were not played on real processes.
@@ -37,7 +37,7 @@ It costs a congested queue ten copies of at most one more block at first, and of
 `no_run_of_slow_blocks_leaves_a_queue_of_small_ones_to_liars` tests it. It costs a slow queue of small blocks up to ten runs of each.
 
 **What is left.** If even the honest backers need over 4 s for two larger blocks in a row, liars can delay the next ones by 48 s in all.
-`two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars`, in `client/src/deliver/tests.rs`, shows that and is expected to fail.
+`two_slow_blocks_in_a_row_do_not_leave_the_next_to_liars`, in `producer/src/deliver/tests.rs`, shows that and is expected to fail.
 Until it asks everybody again, the producer sees the same in that case as in a congested network, as the liars can copy its pace. So a rule that spares a congested queue after some number of slow tries
 leaves a queue to liars after as many slow blocks. A shorter pause only trades one harm for the other.
 

@@ -7,7 +7,6 @@
 mod authorities;
 mod chain_updates;
 mod chains;
-mod config;
 mod connections;
 mod copies;
 mod deliver;
@@ -40,11 +39,11 @@ pub mod workers;
 
 pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
-pub use config::Config;
 pub use connections::connections;
-pub use deliver::{Progress, Undelivered, is_saved, machine};
+pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
+pub use lattice_producer::deliver::{Config, machine};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};

@@ -1,6 +1,6 @@
 //! What the deliveries of one client know about each other's blocks.
 
-use super::machine::{Backlog, State};
+use crate::machine::{Backlog, State};
 use lattice_protocol::BlockId;
 use std::collections::BTreeMap;
 use tokio::sync::watch;

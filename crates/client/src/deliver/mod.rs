@@ -1,15 +1,9 @@
-//! Seeing one block through to its end. `machine` decides what to do, `driver` does it over HTTP,
-//! and `diagnosis` holds every ending but the block's own proof.
+//! Seeing one block through to its end. The producer's `machine` decides what to do, `driver` does it
+//! over HTTP, and `diagnosis` holds every ending but the block's own proof.
 
-mod backers;
-mod backlog;
 mod diagnosis;
 mod driver;
 mod lineage;
-pub mod machine;
-mod room;
-#[cfg(test)]
-mod tests;
 
 pub(crate) use lineage::Lineage;
 

@@ -7,9 +7,9 @@
 
 pub use super::backlog::Backlog;
 
-use super::{backers::Backers, backlog::Turn, room::Room};
-use crate::{
-    Code, Config,
+use super::{Config, backers::Backers, backlog::Turn, room::Room};
+use lattice_http::{
+    Code,
     wire::{HEARTBEAT, MAX_TEAM},
 };
 use lattice_protocol::ValidatorIndex;

@@ -1,6 +1,6 @@
-//! All of the client's tuning, in one place.
+//! All of a producer's tuning, in one place.
 
-use crate::wire::MAX_TEAM;
+use lattice_http::wire::MAX_TEAM;
 use lattice_policy::Backoff;
 use std::time::Duration;
 
@@ -89,7 +89,7 @@ impl Config {
     }
 
     /// The pause after `earlier` others.
-    pub(crate) fn pause_ms(&self, earlier: u32) -> u64 {
+    pub fn pause_ms(&self, earlier: u32) -> u64 {
         self.doubled_ms(self.first_pause_ms, earlier)
     }
 

@@ -1,7 +1,8 @@
 mod holding;
 
 use super::machine::{Backlog, Event, Machine, State, Step, View};
-use crate::{Code, Config};
+use crate::deliver::Config;
+use lattice_http::Code;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
 

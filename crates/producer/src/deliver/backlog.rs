@@ -8,7 +8,7 @@
 //! the queue go the usual way for a while. That is not needed where the copies are too small to fill a
 //! link, and the backers do not say that they are busy.
 
-use crate::Config;
+use super::Config;
 
 /// A block alone has asked its whole group after this many steps. No queued block does so sooner.
 const STEPS_ALONE: u64 = 4;

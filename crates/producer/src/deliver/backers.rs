@@ -1,9 +1,7 @@
 //! The backers that one block was handed to. What a backer says changes only its own entry.
 
-use crate::{
-    Config,
-    wire::{HEARTBEAT, MAX_TEAM},
-};
+use super::Config;
+use lattice_http::wire::{HEARTBEAT, MAX_TEAM};
 use lattice_protocol::ValidatorIndex;
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,3 @@
+//! What a chain's producer decides, without I/O.
+
+pub mod deliver;
