@@ -276,7 +276,6 @@ class Net:
         self.v, self.gateways, self.chains, self.liars, self.wires, self.far = [], [], [], [], None, None
         self.gateway_ports = itertools.count(18200)
         self.program = LATTICE
-        self.version = None  # The genesis's, if not the program's own.
         self.env = {}  # For servers and commands.
         self.others = []  # Floods and lying servers.
         self.saved, self.saved_at, self.over, self.skipped_s = [], {}, threading.Event(), 0
@@ -395,7 +394,6 @@ class Net:
         at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"h{i}/seed.key"), everyone, self.n)
         genesis = json.loads(self.must("ceremony", "verify", *meeting))
         genesis["params"]["retention_ms"] = self.retention_s * 1000
-        genesis["version"] = self.version or genesis["version"]
         (self.folder / "genesis.json").write_text(json.dumps(genesis))
         self.liars, routes = sorted(liars or ()), []
         seats = [int(member["address"].split(":")[1]) - 18000 for member in genesis["validators"]]

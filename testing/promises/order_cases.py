@@ -290,8 +290,8 @@ def unseen_registration(net: Net) -> bool:
 
 @case("landing")
 def second_cut(net: Net) -> bool:
-    """Under version 2, a slowed chain's second cut is as complete as its first (bug 1560)."""
-    net.n, net.version = 4, 2
+    """A slowed chain's second cut is as complete as its first (bug 1560)."""
+    net.n = 4
     net.found()
     net.register("slowed")
     cuts = ("--interval-ms=6000", "--bundle-bytes=3000", "--bundle-bytes=2000", "--fuel=100000")

@@ -168,7 +168,7 @@ fn queued_blocks_are_signed_again_and_extend_the_inherited_tip() {
 #[test]
 fn a_file_that_was_signed_for_version_2_still_founds_that_genesis() {
     let (old, contents) = sealed();
-    assert_eq!(contents.successor(&old).unwrap().genesis().version, 3);
+    assert_eq!(contents.successor(&old).unwrap().genesis().version, 4);
     let package = Contents { version: 2, ..contents }.sign(&old, &registrar()).unwrap();
     let mut file = serde_json::to_value(package).unwrap();
     file["contents"].as_object_mut().unwrap().remove("version");

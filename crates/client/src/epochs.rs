@@ -311,8 +311,8 @@ impl Client {
     }
 
     async fn as_served(&self) -> Result<Arc<ValidatorSet>, Error> {
-        let is_current = self.validator_set().genesis().check_current().is_ok();
-        let path = if is_current { "/v1/change/genesis" } else { "/v1/genesis" };
+        let is_first = self.validator_set().genesis().is_first_release();
+        let path = if is_first { "/v1/genesis" } else { "/v1/change/genesis" };
         let ask = async |at| {
             let json = self.get_bytes(at, path, MOST_BYTES, self.0.config.request_time).await?;
             let served = ValidatorSet::from_json(&json).map_err(Error::lie)?;

@@ -32,9 +32,10 @@ impl Client {
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
         let unincluded = &Mutex::new(None);
         let read = |it: Self| async move {
-            let status = match it.validator_set().genesis().check_current() {
-                Ok(()) => it.first_of_all(|at| it.status_at(at, id)).await?,
-                Err(_) => it.block_of_first_release(id).await?,
+            let status = if it.validator_set().genesis().is_first_release() {
+                it.block_of_first_release(id).await?
+            } else {
+                it.first_of_all(|at| it.status_at(at, id)).await?
             };
             if status.stage == Stage::Received && it.may_be_an_old_orphan(&status.header).await {
                 unincluded.lock().get_or_insert((it.validator_set().epoch(), status));

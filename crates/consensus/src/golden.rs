@@ -49,8 +49,7 @@ fn record(signed: &Bytes) -> VoteRecord {
 #[test]
 fn segments_records_and_messages_are_as_pinned() {
     deterministic::Runner::default().start(async |context| {
-        let (mut golden, mut net, disk) =
-            (Golden::default(), Net::of_version(2, 4, 1), SimDisk::new(0));
+        let (mut golden, mut net, disk) = (Golden::default(), Net::new(4, 1), SimDisk::new(0));
         let on_disk = |name| WithDisk::new(context.child(name), disk.clone());
         let certified = certified_block(&mut golden, &mut net);
         let signed = certified.finality_certificate.finalization.0.clone();

@@ -17,10 +17,6 @@ use lattice_protocol::{
 pub type EngineVote = Vote<EngineScheme, EngineDigest>;
 pub type EngineCertificate = Certificate<EngineScheme, EngineDigest>;
 
-/// No snapshot has this piece. It stands for a list of [`State::loose_stamps`](lattice_relay::State::loose_stamps),
-/// and a program of version 2 answers that it has none to give.
-pub const STAMPS_PIECE: u32 = u32::MAX;
-
 /// A message on [`Lane::Engine`](lattice_net::Lane::Engine).
 #[derive(
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::VariantNames, BorshSchema,

@@ -139,7 +139,7 @@ pub enum ChainUpdate {
     /// Signed by the registrar. Backers take no new blocks of a suspended chain.
     SetSuspended { chain: ChainName, sequence: u64, suspended: bool },
     /// A registration that no relay block above `last_height` may hold, so that its signer can learn
-    /// that it has failed for good. It needs a genesis of version 3.
+    /// that it has failed for good.
     RegisterUntil { registration: Registration, last_height: u64 },
 }
 

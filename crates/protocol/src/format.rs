@@ -6,8 +6,9 @@
 use serde::Deserialize;
 
 /// The protocol itself: ids, signed statements, the state and its rules. The genesis hash covers
-/// it, and every signature covers the genesis hash. Each network keeps the rules of its own version.
-pub const GENESIS: Format = Format::new("genesis", 3).reading_from(2);
+/// it, and every signature covers the genesis hash. This software runs only the newest version. It
+/// reads the others to verify their proofs, and to take their chains over.
+pub const GENESIS: Format = Format::new("genesis", 4).reading_from(2);
 /// The proofs of its networks still verify. Nothing else of this software runs with one.
 pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
 pub const PROOF: Format = Format::new("proof", 1);
@@ -15,7 +16,7 @@ pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Its cards.
 pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// A plan has the version of the genesis that it founds. Every letter is signed for a plan.
-pub const PLAN: Format = Format { name: "plan", ..GENESIS };
+pub const PLAN: Format = Format::new("plan", GENESIS.version);
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 3);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 3);

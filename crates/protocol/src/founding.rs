@@ -42,7 +42,7 @@ pub fn deal(
 }
 
 /// The same for a charter. Each of the `seats` is a seed, and the validator of `old` that it was.
-/// The version and the registrar stay, so the registrar that comes with it is of no use.
+/// The registrar stays, so the registrar that comes with it is of no use.
 pub fn deal_charter(
     rng: &mut impl CryptoRng,
     old: &ValidatorSet,
@@ -54,7 +54,6 @@ pub fn deal_charter(
     let (seeds, was) = seats.into_iter().unzip();
     let mut founded = deal_to(rng, seeds, params, Vec::new(), place);
     founded.genesis.follows = Some(Succession::after(old, was));
-    founded.genesis.version = old.genesis().version;
     founded.genesis.registrar = old.genesis().registrar;
     founded
 }

@@ -35,10 +35,12 @@ pub enum GenesisError {
     #[error("a genesis that follows another must {0}")]
     Successor(&'static str),
     #[error(
-        "the genesis has format version 1, and this software only verifies such a network's proofs; \
-         keep its data, and carry it over with `lattice change`, as docs/carry-over.md describes"
+        "the genesis has format version {0}, and this software only verifies such a network's proofs. \
+         Keep its data, which is unchanged. If it still runs, leave it on its own release, and hand its \
+         chains over with `lattice ceremony plan --follows` and `lattice change join`. If it has \
+         stopped, use `lattice migrate`. docs/upgrading.md has the steps"
     )]
-    FirstRelease,
+    EarlierRelease(u8),
 }
 
 /// One validator.
@@ -212,15 +214,18 @@ impl Genesis {
 
     /// Whether this software can take part in the network. Verifying its proofs does not need that.
     pub fn check_current(&self) -> Result<(), GenesisError> {
-        if self.version == format::FIRST_GENESIS.version {
-            return Err(GenesisError::FirstRelease);
-        }
-        Ok(format::GENESIS.check(self.version)?)
+        let is_current = self.version == format::GENESIS.version;
+        is_current.then_some(()).ok_or(GenesisError::EarlierRelease(self.version))
+    }
+
+    /// Such a network cannot name a successor, and its validators prove nothing but rulings.
+    pub fn is_first_release(&self) -> bool {
+        self.version == format::FIRST_GENESIS.version
     }
 
     /// The checks that are cheap enough for every start.
     pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
-        format::FIRST_GENESIS.check(self.version).or(self.check_current())?;
+        format::FIRST_GENESIS.check(self.version).or(format::GENESIS.check(self.version))?;
         self.follows.iter().try_for_each(|follows| follows.check_shape(self))?;
         if !(4..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));

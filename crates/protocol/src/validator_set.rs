@@ -130,13 +130,6 @@ impl ValidatorSet {
         self.hash
     }
 
-    /// Whether the rules and messages that came with this version of the genesis are in force.
-    /// `docs/formats.md` lists them. An epoch that is known only by a link has the least version
-    /// that it can have.
-    pub fn has_version(&self, version: u8) -> bool {
-        self.genesis.version >= version
-    }
-
     pub fn params(&self) -> &Params {
         &self.genesis.params
     }

@@ -1,7 +1,7 @@
 //! What each chain may use. The registrar decides within the genesis's caps, and an owner can only
 //! ask for less.
 
-use crate::{Chain, Rejection, State, outgoing::keeps_queues, starts::Start};
+use crate::{Chain, Rejection, State, starts::Start};
 use lattice_protocol::{Allowance, ChainName, Limits, MAX_CPU_MS, ValidatorSet};
 use std::sync::Arc;
 
@@ -43,8 +43,7 @@ impl State {
         self.vet_reservation(validator_set, name, new)?;
         // A chain whose quota was cut still holds the modules that it had.
         let promised = |chain: &Chain| {
-            let spared = if keeps_queues(validator_set) { chain.outgoing_bytes() } else { 0 };
-            (chain.module_bytes() + spared).max(chain.module_quota.into())
+            (chain.module_bytes() + chain.outgoing_bytes()).max(chain.module_quota.into())
         };
         let others: u64 = self.chains().filter(|chain| chain.name != *name).map(promised).sum();
         let all = others + u64::from(new.module_quota);
@@ -118,20 +117,11 @@ impl Chain {
     }
 
     /// `asked` is the first block under the new limits, if the order names one.
-    pub(crate) fn allow(
-        &mut self,
-        validator_set: &ValidatorSet,
-        new: Allowance,
-        asked: Option<u64>,
-        steady_ms: u64,
-    ) {
+    pub(crate) fn allow(&mut self, new: Allowance, asked: Option<u64>) {
         let from = self.limits_from(asked);
-        self.spare(validator_set, from, asked.is_none(), steady_ms);
-        if !keeps_queues(validator_set) {
-            self.end_outgoing(from, |limits| limits.capped(new.limits) != limits);
-        }
+        self.spare(from, asked.is_none());
         for (number, rules) in self.limited(new.limits, asked) {
-            let own = Start::new(validator_set, number, asked.is_none());
+            let own = Start::new(number, asked.is_none());
             self.start(self.start_at(number).unwrap_or(own), rules);
         }
         self.forget_the_past();
@@ -148,7 +138,7 @@ impl Chain {
         if self.vet_quota(self.module_bytes()).is_err() {
             self.upload = None;
         }
-        self.drop_unfit_outgoing(validator_set);
+        self.drop_unfit_outgoing();
     }
 
     pub fn is_suspended(&self) -> bool {

@@ -5,11 +5,11 @@ use crate::{
     shared::{Commit, Shared, commit_whole},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{MAX_VOTES, Serial, Signed, ValidatorIndex, ValidatorSet, Verdict, Votes};
+use lattice_protocol::{MAX_VOTES, Serial, Signed, ValidatorIndex, Verdict, Votes};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Verdicts kept for one validator, whatever they are about. A dispute must always be able to end, so
-/// beyond this it may still vote in each chain's first. Version 2 counts all, and keeps only accusations.
+/// beyond this it may still vote in each chain's first.
 const KEPT_VERDICTS: usize = 8 * MAX_VOTES;
 
 type Ballot = Shared<Signed<Votes>>;
@@ -31,24 +31,16 @@ impl Commit for Ballots {
 
 impl State {
     /// The only disputes and trials in which this validator may vote now, unless it may in all.
-    pub fn votable(
-        &self,
-        validator_set: &ValidatorSet,
-        validator: ValidatorIndex,
-    ) -> Option<BTreeSet<Serial>> {
-        (validator_set.has_version(3) && self.ballots.are_full(validator)).then(|| {
+    pub fn votable(&self, validator: ValidatorIndex) -> Option<BTreeSet<Serial>> {
+        self.ballots.are_full(validator).then(|| {
             let tried = self.chains().filter_map(|chain| Some(chain.lapses.on_trial.first()?.0));
             tried.chain(self.dispute_queue()).collect()
         })
     }
 
     /// Beyond the limit every verdict must count, so that the ballot is small and soon let go.
-    pub(crate) fn vet_room(
-        &self,
-        validator_set: &ValidatorSet,
-        votes: &Votes,
-    ) -> Result<(), Rejection> {
-        let Some(votable) = self.votable(validator_set, votes.validator) else { return Ok(()) };
+    pub(crate) fn vet_room(&self, votes: &Votes) -> Result<(), Rejection> {
+        let Some(votable) = self.votable(votes.validator) else { return Ok(()) };
         let mut seen = BTreeSet::new();
         let fits = votes.verdicts.iter().all(|&vote @ (serial, _)| {
             let accuses = self.pending_at(serial).is_some_and(|block| block.dispute.is_none());
@@ -67,11 +59,9 @@ impl Ballots {
         kept.map(|ballot| ballot.body.verdicts.len()).sum::<usize>() >= KEPT_VERDICTS
     }
 
-    pub fn keep(&mut self, votes: &Signed<Votes>, even_if_full: bool) {
-        let validator = votes.body.validator;
-        if even_if_full || !self.are_full(validator) {
-            self.0.edit().entry(validator).or_default().edit().push(Shared::new(votes.clone()));
-        }
+    pub fn keep(&mut self, votes: &Signed<Votes>) {
+        let kept = self.0.edit().entry(votes.body.validator).or_default();
+        kept.edit().push(Shared::new(votes.clone()));
     }
 
     pub fn find(&self, validator: ValidatorIndex, vote: (Serial, Verdict)) -> Option<&Ballot> {

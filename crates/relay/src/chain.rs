@@ -3,14 +3,14 @@
 use crate::{
     Registered, Upload,
     lapses::Lapses,
-    outgoing::{FIRM_STAMP, Outgoing},
+    outgoing::Outgoing,
     shared::{Commit, Shared, write},
     starts::Start,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
     BlockId, ChainName, Dropped, Header, Limits, MAX_PRODUCERS, PublicKey, Registration,
-    Reservation, Serial, Tip, ValidatorSet, window,
+    Reservation, Serial, Tip, window,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -177,13 +177,8 @@ impl Chain {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
 
-    pub(crate) fn spend_token(
-        &mut self,
-        validator_set: &ValidatorSet,
-        header: &Header,
-        time_ms: u64,
-    ) {
-        let price_ms = self.price_ms(validator_set, header).div_ceil(REFILL_SPEED.into());
+    pub(crate) fn spend_token(&mut self, header: &Header, time_ms: u64) {
+        let price_ms = self.price_ms(header).div_ceil(REFILL_SPEED.into());
         self.full_ms = self.full_ms.max(time_ms).saturating_add(price_ms);
     }
 
@@ -267,11 +262,12 @@ impl Commit for Chain {
         write(
             out,
             &Vec::from_iter(
-                outgoing.iter().map(|it| (it.rules.hash, it.first_number, it.last_number)),
+                outgoing
+                    .iter()
+                    .map(|it| (it.rules.hash, it.first_number, it.last_number, it.stamp)),
             ),
         );
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
-        outgoing.iter().filter(|it| it.stamp >= FIRM_STAMP).for_each(|it| write(out, &it.stamp));
     }
 }

@@ -4,7 +4,7 @@
 //! count too, since any block that is not final can be accused.
 
 use crate::{Chain, Refusal, State, work::Work};
-use lattice_protocol::{Allowance, Header, ValidatorSet};
+use lattice_protocol::{Allowance, Header};
 
 impl Chain {
     fn work_of(&self, header: &Header) -> Work {
@@ -19,13 +19,9 @@ impl Chain {
 
     /// What this block takes of the chain's rate. One that a cut of the bundles spares pays as if it
     /// kept to the cut. That is one queue at most, and its credit and its pace still count it in full.
-    pub fn price_ms(&self, validator_set: &ValidatorSet, header: &Header) -> u64 {
+    pub fn price_ms(&self, header: &Header) -> u64 {
         let ahead = self.rules_at(self.last_saved() + 1).rules.limits.bundle_bytes;
-        let most = if validator_set.has_version(3) {
-            ahead.max(self.limits.bundle_bytes)
-        } else {
-            u32::MAX
-        };
+        let most = ahead.max(self.limits.bundle_bytes);
         let cpu_ms = header.time_ms(self.reservation.cpu_ms);
         weigh(&self.allowance(), Work::block(cpu_ms, header.bundle_bytes.min(most)))
     }

@@ -119,7 +119,7 @@ impl State {
             return Err(Rejection::OutOfRange("the number of verdicts"));
         }
         best(votes.verdicts.iter().map(|&vote| self.vet_verdict(votes.validator, vote)))?;
-        self.vet_room(validator_set, votes)
+        self.vet_room(votes)
     }
 
     pub(crate) fn vet_verdict(
@@ -168,13 +168,11 @@ impl Draft<'_> {
         self.state.vet_votes(self.validator_set, &votes.body)?;
         votes.check(self.validator_set)?;
         let voter = votes.body.validator;
-        let mut accuses = false;
         for &(serial, verdict) in &votes.body.verdicts {
             if self.state.vet_verdict(voter, (serial, verdict)).is_err() {
                 continue;
             }
             if self.state.pending_at(serial).is_some_and(|block| block.dispute.is_none()) {
-                accuses = true;
                 self.accuse(voter, serial);
             }
             let Some(dispute) = &mut self.state.edit_unjudged(serial).dispute else { continue };
@@ -184,7 +182,7 @@ impl Draft<'_> {
             };
         }
         if !self.state.is_disabled(voter) {
-            self.state.ballots.keep(votes, accuses || self.validator_set.has_version(3));
+            self.state.ballots.keep(votes);
         }
         Ok(())
     }

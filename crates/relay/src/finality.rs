@@ -54,7 +54,7 @@ impl Draft<'_> {
         let chain = self.state.edit_chain(&header.chain);
         let (number, id, head) = (header.number - 1, header.parent, header.parent_head);
         let last = std::mem::replace(&mut chain.included, Tip { number, id, head });
-        chain.sink_starts(self.validator_set, last.number);
+        chain.sink_starts(last.number);
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
         let serials = chain.serials.split_off(kept).into_iter();
         let all = Vec::from_iter(serials.filter_map(|serial| self.state.pending.remove(serial)));

@@ -7,7 +7,7 @@
 //! The order is thus public for one to two periods. It stays as it is while no block is included.
 //! Disagreement on it costs only time.
 //!
-//! At first it follows the genesis, of which a founder can try many. So from version 3 on, no chain
+//! At first it follows the genesis, of which a founder can try many. So no chain
 //! is registered or arrives before the beacon of height 0, and that takes effect almost at once.
 
 use crate::{Applied, State};
@@ -38,14 +38,12 @@ impl State {
 
     /// An epoch to which chains are handed over makes that beacon only once it is ready.
     pub(crate) fn awaits_first_beacon(&self, validator_set: &ValidatorSet) -> bool {
-        validator_set.has_version(3)
-            && validator_set.seats().is_none()
-            && self.groups.newest_randomness() == validator_set.hash()
+        validator_set.seats().is_none() && self.groups.newest_randomness() == validator_set.hash()
     }
 
     /// The views after which the next seed takes effect.
     pub(crate) fn seed_delay(&self, validator_set: &ValidatorSet) -> u64 {
-        let is_first = validator_set.has_version(3) && self.leaders.newer == validator_set.hash();
+        let is_first = self.leaders.newer == validator_set.hash();
         if is_first { FIRST_DELAY_VIEWS } else { validator_set.params().period_heights }
     }
 }
@@ -82,15 +80,16 @@ mod tests {
 
     #[test]
     fn a_beacon_becomes_the_seed_after_a_delay_and_is_never_withdrawn() {
-        let net = &mut Net::of_version(2, 4, 1);
+        let net = &mut Net::new(4, 1);
         let period = net.validator_set.params().period_heights;
-        let genesis = LeaderSeeds::genesis(&net.validator_set);
-        assert_eq!(seeds_after(net, 5), genesis);
+        let early = seeds_after(net, 0);
+        assert_eq!(early.newer_from, FIRST_DELAY_VIEWS);
+        assert_eq!(seeds_after(net, 5), early);
 
         add_a_beacon(net);
         let first = seeds_after(net, 10);
-        assert_eq!((first.older, first.newer_from), (genesis.newer, 10 + period));
-        assert_ne!(first.newer, genesis.newer);
+        assert_eq!((first.older, first.newer_from), (early.newer, 10 + period));
+        assert_ne!(first.newer, early.newer);
 
         add_a_beacon(net);
         assert_eq!(seeds_after(net, first.newer_from - 1), first);

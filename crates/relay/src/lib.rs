@@ -7,7 +7,7 @@
 //! | stage | module |
 //! |---|---|
 //! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
-//! | when new rules begin | `starts`, `outgoing`, `stamps` |
+//! | when new rules begin | `starts`, `outgoing` |
 //! | what a later epoch starts with | `opening` |
 //! | a change of validators (R14 to R17) | `change` |
 //! | commitments to tickets | `commitments` |
@@ -59,7 +59,6 @@ mod records;
 mod rejection;
 mod reservations;
 mod shared;
-mod stamps;
 mod starts;
 mod state;
 mod strata;

@@ -115,12 +115,6 @@ pub enum Rejection {
         "the chain owes {owed} bytes for its orders, and may owe {credit}; it pays 1000 a second"
     )]
     ChainUpdateDebt { owed: u64, credit: u64 },
-    #[error(
-        "queued blocks may still name earlier rules, whose room this order needs. It waits for those \
-         blocks, or {} s without one; an order with `--from` drops them instead",
-        wait_ms.div_ceil(1000)
-    )]
-    QueueInTheWay { wait_ms: u64 },
     #[error("the upload's next part is at offset {expected}")]
     WrongOffset { expected: u32 },
     #[error("this part of the module must have {expected} bytes")]

@@ -1,8 +1,8 @@
 //! Where later rules start, and how that follows the included tip back after a drop.
 
-use crate::{Chain, Registered, outgoing::FIRM_STAMP};
+use crate::{Chain, Registered};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{FROM_NEXT, ValidatorSet};
+use lattice_protocol::FROM_NEXT;
 use std::{io, sync::Arc};
 
 /// The first block under some rules.
@@ -18,12 +18,12 @@ impl Start {
         Self { number, floats: false }
     }
 
-    pub fn new(validator_set: &ValidatorSet, number: u64, is_default: bool) -> Self {
-        Self { number, floats: is_default && validator_set.has_version(3) }
+    pub fn new(number: u64, is_default: bool) -> Self {
+        Self { number, floats: is_default }
     }
 }
 
-/// No rules start at [`FROM_NEXT`]. So that can mark one that floats, and version 2 keeps its bytes.
+/// No rules start at [`FROM_NEXT`]. So that can mark one that floats.
 impl BorshSerialize for Start {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         if self.floats {
@@ -56,7 +56,7 @@ impl Chain {
 
     /// Call once the blocks up to `last_dropped` are no longer included. The floating starts that they
     /// had reached move down, or their numbers would be taken under rules that were replaced.
-    pub(crate) fn sink_starts(&mut self, validator_set: &ValidatorSet, last_dropped: u64) {
+    pub(crate) fn sink_starts(&mut self, last_dropped: u64) {
         let next = self.included.number + 1;
         let sinks = |(start, _): &&(Start, _)| {
             start.floats && (next + 1..=last_dropped + 1).contains(&start.number)
@@ -64,7 +64,7 @@ impl Chain {
         let sinking = Vec::from_iter(self.upgrades.iter().filter(sinks).cloned());
         let Some((highest, _)) = sinking.last() else { return };
         // A sibling may have been signed before the order.
-        let displaced = Vec::from_iter(self.spans(next..=highest.number - 1, FIRM_STAMP));
+        let displaced = Vec::from_iter(self.spans(next..=highest.number - 1, 0));
         for (old, rules) in sinking {
             // New limits must not bring their module forward, past the block that its owner named.
             let before =
@@ -76,6 +76,6 @@ impl Chain {
         }
         self.outgoing.splice(..0, displaced);
         self.forget_the_past();
-        self.drop_unfit_outgoing(validator_set);
+        self.drop_unfit_outgoing();
     }
 }

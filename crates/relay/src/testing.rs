@@ -51,12 +51,6 @@ impl Net {
         Self::at_genesis(validators, chains, Params::with_block_time(250)).started()
     }
 
-    /// The same, with this version of the genesis.
-    pub fn of_version(version: u8, validators: ValidatorIndex, chains: usize) -> Self {
-        let net = Self::at_genesis(validators, chains, Params::with_block_time(250));
-        net.refounded(|genesis| genesis.version = version).started()
-    }
-
     /// With all that a first chain waits for on the relay chain.
     pub fn started(mut self) -> Self {
         let awaited = self.state.awaited_beacons(&self.validator_set).into_iter();

@@ -29,7 +29,7 @@ fn final_record(net: &mut Net) -> BlockRecord {
 #[test]
 fn chunks_verdicts_and_rulings_are_as_pinned() {
     deterministic::Runner::default().start(async |context| {
-        let (mut golden, mut net) = (Golden::default(), Net::of_version(2, 7, 1));
+        let (mut golden, mut net) = (Golden::default(), Net::new(7, 1));
         let record = final_record(&mut net);
         let block = record.header.body.id();
         let open = async |name: &'static str| {

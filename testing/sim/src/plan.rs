@@ -2,7 +2,7 @@
 
 mod changes;
 
-pub use changes::{Change, FIRST_RISING_SEED};
+pub use changes::Change;
 
 use crate::{Conduct, Hardware, Load, Scale, Setup, Weather, storm::SMALL_SKEW_MS};
 use lattice_adversary::Behaviour;
@@ -214,11 +214,7 @@ impl Plan {
         setup.chains.extend(owners);
         let changes = Vec::new();
         let plan = Self { setup, lies_from_ms, liars_repent, episodes, changes, storm_ms };
-        match seed {
-            FIRST_RISING_SEED.. => plan.rising(),
-            _ if seed % 8 == 3 => plan.with_changes(),
-            _ => plan,
-        }
+        if seed % 8 == 3 { plan.with_changes() } else { plan }
     }
 
     /// The same storm on a relay chain with the default block time and period. The plans' own are

@@ -62,8 +62,8 @@ export function readUnchecked(file) {
     const { plain, ...json } = parseJson(file);
     const { version } = plain;
     ensure(
-      typeof version !== "number" || [1, 2, 3].includes(version),
-      `it has format version ${version}, and this software reads only 1 to 3`,
+      typeof version !== "number" || [1, 2, 3, 4].includes(version),
+      `it has format version ${version}, and this software reads only 1 to 4`,
     );
     const read = version === 1 ? readFirstRelease : readCurrent;
     const [{ validators: keys, beacon_key }, own] = read({ ...json, path: "", isExact: false });

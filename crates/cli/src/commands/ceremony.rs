@@ -119,12 +119,6 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
         let client = Client::new(first.clone());
         let old = runtime.block_on(follows::locate(&client))?;
         let served = runtime.block_on(client.before_moves()).unwrap_or(first.clone());
-        if !old.has_version(format::PLAN.version) {
-            eprintln!(
-                "the genesis rises to version {}, so upgrade every validator and gateway first",
-                format::PLAN.version
-            );
-        }
         params = gather.given.over(old.params(), &params)?;
         registrar = registrar.or(Some(old.genesis().registrar));
         following = Some(runtime.block_on(gather.follows.seat(&old, &mut cards))?);

@@ -25,7 +25,6 @@ fn release(version: &str) -> PathBuf {
 pub struct Site {
     folder: tempfile::TempDir,
     old: LazyLock<PathBuf>,
-    second: LazyLock<PathBuf>,
     http: reqwest::blocking::Client,
 }
 
@@ -43,12 +42,7 @@ impl Site {
         // A post may wait for a minute, and one that was given up and repeated would be a new block.
         let http = reqwest::blocking::Client::builder().timeout(Duration::from_secs(90));
         let http = http.no_proxy().build().unwrap();
-        Self {
-            folder: tempfile::tempdir().unwrap(),
-            old: LazyLock::new(|| release("1")),
-            second: LazyLock::new(|| release("2")),
-            http,
-        }
+        Self { folder: tempfile::tempdir().unwrap(), old: LazyLock::new(|| release("1")), http }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -75,13 +69,12 @@ impl Site {
         files
     }
 
-    /// The first word is `old`, `rogue`, `second`, `installed`, `new` or `new-rogue`.
+    /// The first word is `old`, `rogue`, `installed`, `new` or `new-rogue`.
     fn command(&self, line: &str) -> Command {
         let mut words = line.split_whitespace();
         let mut command = Command::new(match words.next().unwrap() {
             "old" => self.old.join("lattice"),
             "rogue" => self.old.join("lattice-rogue"),
-            "second" => self.second.join("lattice"),
             "installed" => self.path("lattice"),
             "new-rogue" => env!("CARGO_BIN_EXE_lattice-rogue").into(),
             _ => env!("CARGO_BIN_EXE_lattice").into(),

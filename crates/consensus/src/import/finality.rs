@@ -55,11 +55,7 @@ impl<E: Runtime> Importer<E> {
             self.on_new_tip();
         }
         let Some(certified) = self.tree.lowest_certified() else { return };
-        let step = self.reach(certified);
-        // False stamps outlast a restart, and the doubt does not.
-        self.catch_up.must_jump = matches!(step, ImportStep::Invalid)
-            && self.tree.tip.state.loose_stamps().next().is_some();
-        if matches!(step, ImportStep::Invalid | ImportStep::Past) && !self.catch_up.must_jump {
+        if matches!(self.reach(certified), ImportStep::Invalid | ImportStep::Past) {
             self.fail(format!(
                 "a quorum finalized relay block {certified}, which is not valid on top of this \
                  validator's log: its software differs from theirs, or over a third is faulty"

@@ -10,10 +10,7 @@ use super::{
     route::Shape,
     tree::Tree,
 };
-use crate::{
-    budget::Budgets,
-    wire::{ConsensusMessage, STAMPS_PIECE},
-};
+use crate::{budget::Budgets, wire::ConsensusMessage};
 use bytes::Bytes;
 use lattice_net::To;
 use lattice_protocol::{Digest, ValidatorIndex};
@@ -62,9 +59,6 @@ impl BlockServer {
             match request {
                 Request::Block { block, piece } => self.read_block(ctx, peer, block, piece),
                 Request::Finals { from } => self.serve_finals(ctx, peer, from),
-                Request::Snapshot { piece: STAMPS_PIECE, .. } => {
-                    self.answer(ctx, peer, &super::stamps::answer(tree))
-                }
                 Request::Snapshot { height, piece } => {
                     self.serve_snapshot(ctx, tree, peer, height, piece)
                 }

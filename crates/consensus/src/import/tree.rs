@@ -6,12 +6,9 @@ use super::{
 };
 use crate::{Finalized, archive::Tip};
 
-use lattice_protocol::{ChainName, Digest, FinalityCertificate, Finalization};
+use lattice_protocol::{Digest, FinalityCertificate, Finalization};
 use lattice_relay::State;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Beyond either bound, the blocks that nothing needs make room, oldest view first.
 const MAX_BYTES: usize = 64 << 20;
@@ -56,8 +53,6 @@ pub enum ImportStep {
 
 pub struct Tree {
     pub tip: Tip,
-    /// The chains whose [stamps](super::stamps) rest on one peer's word.
-    pub doubted: BTreeSet<ChainName>,
     nodes: BTreeMap<Digest, Node>,
     /// The highest block that was needed and had no room, since the tip last moved.
     spilled: u64,
@@ -65,7 +60,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(tip: Tip) -> Self {
-        Self { tip, doubted: BTreeSet::new(), nodes: BTreeMap::new(), spilled: 0 }
+        Self { tip, nodes: BTreeMap::new(), spilled: 0 }
     }
 
     pub fn get(&self, digest: &Digest) -> Option<&Node> {
@@ -84,16 +79,6 @@ impl Tree {
             finality_certificate: None,
             needed: false,
         })
-    }
-
-    pub fn is_applying(&self) -> bool {
-        self.nodes.values().any(|node| matches!(node.check, Check::Running))
-    }
-
-    /// Forgets what followed from a tip's state that was wrong.
-    pub fn check_anew(&mut self) {
-        let ended = self.nodes.values_mut().filter(|node| !matches!(node.check, Check::Running));
-        ended.for_each(|node| node.check = Check::Due);
     }
 
     fn near(&self) -> u64 {

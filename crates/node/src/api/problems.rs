@@ -42,9 +42,6 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
         (Rejection::ChainUpdateDebt { owed, credit }, _) => {
             return Code::Busy.because(&why).retry_in(owed - credit);
         }
-        (Rejection::QueueInTheWay { wait_ms }, _) => {
-            return Code::Busy.because(&why).retry_in(*wait_ms);
-        }
         (Rejection::Refused(why @ (Refusal::Closed | Refusal::Away)), _) => return refusal(why),
         (Rejection::Awaits(_), _) => return Code::Busy.because(why),
         // This very registration may have taken it.

@@ -152,7 +152,7 @@ impl Plan {
 #[cfg(test)]
 #[test]
 fn golden_plans_are_as_pinned() {
-    let net = lattice_relay::testing::Net::of_version(2, 4, 0);
+    let net = lattice_relay::testing::Net::new(4, 0);
     let place = |port: u16| (format!("host:{port}"), format!("http://host:1{port}"));
     let cards = (1..).map(place).zip(net.keys.iter());
     let cards =
@@ -171,16 +171,12 @@ fn golden_plans_are_as_pinned() {
     };
     let mut golden = lattice_relay::golden::Golden::default();
     for (name, follows) in [("first plan", None), ("next plan", Some(next))] {
-        for version in [2, 3] {
-            let (params, registrar) = (net.validator_set.params().clone(), net.registrar.public());
-            let (cards, follows) = (cards.clone(), follows.clone());
-            let terms = Terms { version, nonce: Digest::ZERO, params, registrar, cards, follows };
-            golden.text(&format!("{name} {version}: JSON"), serde_json::to_string(&terms).unwrap());
-            golden.text(
-                &format!("{name} {version}: fingerprint"),
-                Plan::checked(terms).unwrap().fingerprint,
-            );
-        }
+        let version = format::PLAN.version;
+        let (params, registrar) = (net.validator_set.params().clone(), net.registrar.public());
+        let (cards, follows) = (cards.clone(), follows.clone());
+        let terms = Terms { version, nonce: Digest::ZERO, params, registrar, cards, follows };
+        golden.text(&format!("{name}: JSON"), serde_json::to_string(&terms).unwrap());
+        golden.text(&format!("{name}: fingerprint"), Plan::checked(terms).unwrap().fingerprint);
     }
     golden.check("plans.txt");
 }

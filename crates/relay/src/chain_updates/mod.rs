@@ -180,11 +180,10 @@ impl State {
     /// `admitted` are the rules that the chain update brings.
     fn obey(
         &mut self,
-        validator_set: &ValidatorSet,
         chain_update: &ChainUpdate,
         mut admitted: Vec<Arc<Registered>>,
     ) -> Option<Event> {
-        let (name, steady_ms) = (chain_update.chain().clone(), self.now.steady_ms);
+        let name = chain_update.chain().clone();
         Some(match chain_update {
             ChainUpdate::Register(registration)
             | ChainUpdate::RegisterUntil { registration, .. } => {
@@ -198,14 +197,14 @@ impl State {
             ChainUpdate::Upload { part, .. } => {
                 let chain = self.edit_chain(&name);
                 chain.add_part(part);
-                chain.drop_unfit_outgoing(validator_set);
+                chain.drop_unfit_outgoing();
                 return None;
             }
             &ChainUpdate::Upgrade { from_number, .. }
             | &ChainUpdate::UpgradeToStored { from_number, .. } => {
                 let rules = self.stored(Arc::unwrap_or_clone(admitted.pop()?));
                 let (chain, hash) = (self.edit_chain(&name), rules.hash);
-                chain.upgrade(validator_set, rules, from_number, steady_ms);
+                chain.upgrade(rules, from_number);
                 let from_number = chain.upgrade_start(from_number);
                 Event::Upgraded { chain: name, rules: hash, from_number }
             }
@@ -213,7 +212,7 @@ impl State {
             | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
                 let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
                 let old_credit = chain.chain_update_credit();
-                chain.allow(validator_set, allowance, from_number, steady_ms);
+                chain.allow(allowance, from_number);
                 chain.cap_debt(time_ms);
                 chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }
@@ -253,11 +252,11 @@ impl Draft<'_> {
         };
         used.bytes += bytes;
         used.admitted_bytes += admission_bytes;
-        let is_paid = self.validator_set.has_version(3) && self.state.repeats_rules(chain_update);
+        let is_paid = self.state.repeats_rules(chain_update);
         let module_bytes = if is_paid { 0 } else { admission_bytes };
         self.state.charge(chain_update, CHAIN_UPDATE_FEE_BYTES + bytes as u64 + module_bytes);
         self.events.extend(match admitted {
-            Ok(admitted) => self.state.obey(self.validator_set, chain_update, admitted),
+            Ok(admitted) => self.state.obey(chain_update, admitted),
             Err(why) => Some(Event::ChainUpdateFailed {
                 chain: chain_update.chain().clone(),
                 reason: why.to_string(),

@@ -41,16 +41,13 @@ impl State {
             return Err(Rejection::Unauthorised("registrar"));
         }
         if let ChainUpdate::RegisterUntil { last_height, .. } = *chain_update {
-            if !validator_set.has_version(3) {
-                return Err(Rejection::OutOfRange("under this genesis, any last height"));
-            }
             // This very registration may have taken the name in time.
             if self.chain(chain_update.chain()).is_some() {
                 return Err(Rejection::NameTaken);
             }
             Rejection::at_most("the registration's last height", self.height(), last_height)?;
         }
-        self.vet_update_in_change(validator_set, chain_update)?;
+        self.vet_update_in_change(chain_update)?;
         let chain = || self.ordered_chain(validator_set, signed);
         match chain_update {
             ChainUpdate::Register(registration)
@@ -95,9 +92,7 @@ impl State {
             ChainUpdate::SetSuspended { .. } => chain().map(drop),
         }?;
         let chain = self.chain(chain_update.chain());
-        chain.map_or(Ok(()), |chain| {
-            chain.vet_displacing(validator_set, chain_update, self.now.steady_ms)
-        })
+        chain.map_or(Ok(()), |chain| chain.vet_displacing(chain_update))
     }
 
     /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,
@@ -114,11 +109,8 @@ impl State {
             ChainUpdate::SetAllowance { .. } | ChainUpdate::LowerAllowance { .. }
         ) && signed.check(validator_set).is_ok();
         let fits = |state: &State| {
-            // Time alone lifts a wait for the queue.
-            matches!(
-                state.vet_chain_update(validator_set, signed),
-                Ok(()) | Err(Rejection::QueueInTheWay { .. })
-            ) && (!sets_limits || state.admitted(&signed.body).is_ok())
+            state.vet_chain_update(validator_set, signed).is_ok()
+                && (!sets_limits || state.admitted(&signed.body).is_ok())
         };
         if fits(self) {
             return false;

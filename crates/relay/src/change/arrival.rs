@@ -198,7 +198,7 @@ impl State {
 impl Draft<'_> {
     pub fn own_signal(&mut self, beacon: &Beacon) -> Result<(), Rejection> {
         beacon.check(self.validator_set)?;
-        if self.validator_set.has_version(3) && beacon.height == READY_HEIGHT {
+        if beacon.height == READY_HEIGHT {
             self.state.groups.observe(beacon);
         }
         self.state.edit_progress().signals[beacon.height as usize] = Some(*beacon);
@@ -223,9 +223,7 @@ impl Draft<'_> {
 
         self.arrivals += 1;
         // The predecessor's time may be ahead of the clocks, and no mailbox's may fall.
-        if let Some(sealed) =
-            arrival.seal.headers.first().filter(|_| self.validator_set.has_version(3))
-        {
+        if let Some(sealed) = arrival.seal.headers.first() {
             state.time_ms = state.time_ms.max(sealed.time_ms);
         }
         let progress = progress.edit();
@@ -236,7 +234,6 @@ impl Draft<'_> {
             if chain.all_rules().any(|rules| progress.refused.contains(&rules.module_hash)) {
                 chain.suspended_after = Some(chain.finalized.number);
             }
-            chain.stamp_on_arrival(self.validator_set, state.now.steady_ms);
             away.edit().remove(&chain.name);
             progress.tips.insert(chain.name.clone(), chain.finalized);
             self.events.push(Event::Arrived { chain: chain.name.clone() });

@@ -173,7 +173,7 @@ impl Draft<'_> {
         }
         for (name, chain) in self.state.chains.iter() {
             if chain.may_move() && !leaves.0.contains_key(name) {
-                leaves.edit().0.insert(name.clone(), record::leaf(self.validator_set, chain));
+                leaves.edit().0.insert(name.clone(), record::leaf(chain));
             }
         }
     }

@@ -136,20 +136,14 @@ impl State {
     }
 
     /// An opening must stay true of the modules and the allowances. A successor that may yet lapse
-    /// registers nothing. In version 2 it shares out no room until its chains have all arrived.
-    pub(crate) fn vet_update_in_change(
-        &self,
-        validator_set: &ValidatorSet,
-        update: &ChainUpdate,
-    ) -> Result<(), Rejection> {
+    /// registers nothing.
+    pub(crate) fn vet_update_in_change(&self, update: &ChainUpdate) -> Result<(), Rejection> {
         use ChainUpdate::{Register, RegisterUntil, SetAllowance, SetProducers, SetSuspended};
         self.vet_serves(update.chain())?;
         let waits = match update {
             SetProducers { .. } | SetSuspended { .. } => false,
-            Register(_) | RegisterUntil { .. } if !self.is_settled() => {
-                !validator_set.has_version(3) || self.closing().is_none()
-            }
-            SetAllowance { .. } if !self.is_settled() => !validator_set.has_version(3),
+            Register(_) | RegisterUntil { .. } if !self.is_settled() => self.closing().is_none(),
+            SetAllowance { .. } if !self.is_settled() => false,
             _ => matches!(self.changes.phase, Phase::Adopted(_)),
         };
         if waits { Err(Rejection::Awaits("the end of the change of validators")) } else { Ok(()) }

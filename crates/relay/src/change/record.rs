@@ -3,11 +3,10 @@
 use crate::{
     Chain, Registered, Rejection, State,
     modules::{Chains, read_chains, write_chains},
-    outgoing::keeps_queues,
     shared::Shared,
 };
 use bytes::Bytes;
-use lattice_protocol::{Registration, Rules, ValidatorSet, decode, encode};
+use lattice_protocol::{Registration, Rules, decode, encode};
 use std::sync::Arc;
 
 impl Chain {
@@ -67,12 +66,10 @@ pub(super) fn thaw(mut records: &[u8]) -> Result<Chains, Rejection> {
 }
 
 /// Modules and uploads cannot change after an adoption, so only the opening has them.
-pub(super) fn leaf(validator_set: &ValidatorSet, old: &Chain) -> Bytes {
+pub(super) fn leaf(old: &Chain) -> Bytes {
     let mut chain = old.handed_over();
-    if keeps_queues(validator_set) {
-        // It bounds the queue that a gateway brings along.
-        chain.shortest_interval_ms = old.shortest_interval_ms;
-    }
+    // It bounds the queue that a gateway brings along.
+    chain.shortest_interval_ms = old.shortest_interval_ms;
     chain.upload = None;
     encode(&chain).into()
 }

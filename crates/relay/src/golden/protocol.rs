@@ -93,7 +93,6 @@ fn ticks(golden: &mut Golden, net: &mut Net) {
     golden.value("page of records", &**net.state.records());
 }
 
-/// What version 3 decides otherwise than version 2.
 fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
     let (owner, registrar) = (net.producer.clone(), net.registrar.clone());
     let registration = Registration::new(chain(2), owner.public(), rules(0));
@@ -131,8 +130,7 @@ fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
 }
 
 fn change(golden: &mut Golden, net: &mut Net, name: &str) {
-    let mut charter = net.charter(net.everyone(), &[None], net.validator_set.params().clone());
-    charter.0.version = 3;
+    let charter = net.charter(net.everyone(), &[None], net.validator_set.params().clone());
     let new = net.hand_over(&charter);
     golden.text(&format!("{name}: closed state root"), net.state.root());
     golden.text(&format!("{name}: genesis hash"), new.validator_set.hash());
@@ -143,34 +141,20 @@ fn change(golden: &mut Golden, net: &mut Net, name: &str) {
 
 #[test]
 fn ids_statements_roots_and_proofs_are_as_pinned() {
-    play(2).0.check("protocol.txt");
-}
-
-#[test]
-fn version_3_and_the_change_to_it_are_as_pinned() {
-    let (mut golden, mut net) = play(3);
-    orders_and_a_change(&mut golden, &mut net);
-    change(&mut golden, &mut play(2).1, "change from version 2");
-    golden.check("protocol-3.txt");
-}
-
-fn play(version: u8) -> (Golden, Net) {
     let mut golden = Golden::default();
-    let mut net =
-        Net::at_genesis(VALIDATORS, 1, Default::default()).refounded(|it| it.version = version);
+    let mut net = Net::at_genesis(VALIDATORS, 1, Default::default());
     golden.text("genesis hash", net.validator_set.hash());
     golden.bytes("genesis JSON", net.validator_set.genesis().to_json().as_bytes());
     golden.value("member", &net.validator_set.genesis().validators[0]);
     golden.text("genesis state root", net.state.root());
     let commitments = net.commitments_due();
     step(&mut golden, &mut net, "commitments", &commitments);
-    if version >= 3 {
-        let first = Entry::Beacon(net.beacon(0));
-        step(&mut golden, &mut net, "first beacon", &[first]);
-    }
+    let first = Entry::Beacon(net.beacon(0));
+    step(&mut golden, &mut net, "first beacon", &[first]);
     chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
     dispute(&mut golden, &mut net);
     ticks(&mut golden, &mut net);
-    (golden, net)
+    orders_and_a_change(&mut golden, &mut net);
+    golden.check("protocol.txt");
 }

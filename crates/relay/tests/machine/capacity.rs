@@ -298,10 +298,6 @@ fn a_rejected_registration_ends_at_its_last_height() {
     let timely = until(&net, net.state.height() + 1);
     net.step(std::slice::from_ref(&timely));
     assert_eq!(rejection(&net, timely), lattice_relay::Rejection::NameTaken);
-
-    // The programs of version 2 cannot read it.
-    let old = Net::of_version(2, 4, 1);
-    assert!(matches!(rejection(&old, until(&old, 9)), lattice_relay::Rejection::OutOfRange(_)));
 }
 
 /// The commands give a registration a last height. This is one that was signed without.

@@ -162,29 +162,24 @@ fn a_flood_is_one_dispute_for_each_accuser_and_the_real_one_comes_first() {
 
 #[test]
 fn padded_votes_cannot_swell_the_state_and_still_count() {
-    for version in [2, 3] {
-        let mut net = Net::of_version(version, 31, 30);
-        for v in 1..31 {
-            let serial = net.include(&chain(usize::from(v) - 1));
-            net.step(&[net.votes(v, &[(serial, Invalid)])]);
-        }
-        let before = encode(&net.state).len();
-        let mut all =
-            Vec::from_iter((0..30).map(|serial| net.votes(0, &[(serial, Valid); MAX_VOTES])));
-        if version == 3 {
-            // It keeps every vote, so it takes no padding beyond the limit.
-            assert!(matches!(net.try_step(&all[..9]), Err(Rejection::OutOfRange(_))));
-            all.truncate(8);
-        }
-        net.step(&all);
-        let padded = encode(&net.state).len();
-        assert!(padded < before + 20_000);
-        let rest = (0..30).skip(all.len()).map(|serial| net.votes(0, &[(serial, Valid)]));
-        let rest = Vec::from_iter(rest);
-        net.step(&rest);
-        assert!(net.state.pending().all(|block| block.has_voted(0)));
-        assert!(encode(&net.state).len() < (padded + encode(&rest).len()).min(before + 21_000));
+    let mut net = Net::new(31, 30);
+    for v in 1..31 {
+        let serial = net.include(&chain(usize::from(v) - 1));
+        net.step(&[net.votes(v, &[(serial, Invalid)])]);
     }
+    let before = encode(&net.state).len();
+    let mut all = Vec::from_iter((0..30).map(|serial| net.votes(0, &[(serial, Valid); MAX_VOTES])));
+    // It keeps every vote, so it takes no padding beyond the limit.
+    assert!(matches!(net.try_step(&all[..9]), Err(Rejection::OutOfRange(_))));
+    all.truncate(8);
+    net.step(&all);
+    let padded = encode(&net.state).len();
+    assert!(padded < before + 20_000);
+    let rest = (0..30).skip(all.len()).map(|serial| net.votes(0, &[(serial, Valid)]));
+    let rest = Vec::from_iter(rest);
+    net.step(&rest);
+    assert!(net.state.pending().all(|block| block.has_voted(0)));
+    assert!(encode(&net.state).len() < (padded + encode(&rest).len()).min(before + 21_000));
 }
 
 #[test]

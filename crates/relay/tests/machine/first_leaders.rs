@@ -31,12 +31,3 @@ fn a_successors_first_leaders_end_within_ten_views_of_the_closing() {
     let mut old = Net::new(4, 1);
     assert_reseeded(&old.close(&old.charter(0..4, &[], old.validator_set.params().clone())));
 }
-
-#[test]
-fn version_2_has_no_first_beacon() {
-    let mut old = Net::of_version(2, 4, 1);
-    assert_eq!(rejection(&old, Entry::Beacon(old.beacon(0))), Rejection::Obsolete);
-    let new = old.close(&old.charter(0..4, &[], old.validator_set.params().clone()));
-    let seeds = new.try_step(&[]).unwrap().in_view(7).state.leader_seeds();
-    assert_eq!(seeds, LeaderSeeds::genesis(&new.validator_set));
-}

@@ -11,8 +11,8 @@ use lattice_relay::{
 };
 
 /// A successor that has chain 0, and waits for the trial of chain 1.
-fn waiting(version: u8) -> Net {
-    let mut old = Net::of_version(version, 4, 2);
+fn waiting() -> Net {
+    let mut old = Net::new(4, 2);
     let slow = old.include(&chain(1));
     old.lapse(slow);
     let new = old.hand_over(&old.charter(0..4, &[], old.validator_set.params().clone()));
@@ -32,11 +32,9 @@ fn grant(net: &Net, excess: u32) -> Entry {
 
 #[test]
 fn a_trial_in_the_last_epoch_holds_up_no_other_chains_limits_and_keeps_its_own_room() {
-    let mut net = waiting(3);
+    let mut net = waiting();
     assert!(matches!(rejection(&net, grant(&net, 1)), Rejection::Limit { .. }));
     net.step(&[grant(&net, 0)]);
-    let old = waiting(2);
-    assert!(matches!(rejection(&old, grant(&old, 0)), Rejection::Awaits(_)));
 }
 
 #[test]
@@ -45,20 +43,18 @@ fn a_trial_in_the_last_epoch_holds_up_no_registration() {
         let new = Registration::new(chain(index), net.producer.public(), rules(0));
         net.chain_update(&net.registrar, ChainUpdate::Register(new))
     };
-    let mut net = waiting(3);
+    let mut net = waiting();
     assert_eq!([1, 2].map(|index| net.state.knows_of(&chain(index))), [false, true]);
     assert_eq!(rejection(&net, register(&net, 1)), Refusal::Away.into());
     assert!(net.try_step(&[register(&net, 2)]).is_ok(), "it waits for the trial");
     net.step(&[grant(&net, 0)]);
     assert!(matches!(rejection(&net, register(&net, 2)), Rejection::Limit { .. }));
-    let old = waiting(2);
-    assert!(matches!(rejection(&old, register(&old, 2)), Rejection::Awaits(_)));
 }
 
 #[test]
 #[should_panic(expected = "it waits for the trial")] // Open bug 1600.
 fn a_trial_in_the_last_epoch_holds_up_no_further_change() {
-    let mut net = waiting(3);
+    let mut net = waiting();
     net.adopt(&net.charter(0..4, &[], net.validator_set.params().clone()).0, 0);
     assert!(net.state.frozen_opening().is_some(), "it waits for the trial");
 }
@@ -90,8 +86,8 @@ fn a_lapsed_block_that_was_valid_can_still_become_final() {
 }
 
 /// Validator 3 has used up the room for its votes, and has yet to vote in the first two trials.
-fn padded(version: u8) -> (Net, [Serial; 10]) {
-    let mut net = Net::of_version(version, 4, 1);
+fn padded() -> (Net, [Serial; 10]) {
+    let mut net = Net::new(4, 1);
     let slow = [0; 10].map(|_| net.include(&chain(0)));
     net.lapse(slow[0]);
     for &serial in &slow[2..] {
@@ -102,7 +98,7 @@ fn padded(version: u8) -> (Net, [Serial; 10]) {
 
 #[test]
 fn beyond_the_limit_nothing_may_make_a_ballot_large_or_keep_it_for_longer() {
-    let (net, slow) = padded(3);
+    let (net, slow) = padded();
     for padding in [slow[0], slow[1], slow[2], Serial::MAX] {
         let padded = net.votes(3, &[(slow[0], Invalid), (padding, Invalid)]);
         assert!(matches!(rejection(&net, padded), Rejection::OutOfRange(_)));
@@ -117,11 +113,5 @@ fn a_false_vote_is_punished((mut net, slow): (Net, [Serial; 10])) {
 
 #[test]
 fn a_liar_that_pads_its_votes_is_punished_for_a_false_one() {
-    a_false_vote_is_punished(padded(3));
-}
-
-#[test]
-#[should_panic(expected = "it goes unpunished")] // Open bug 1602.
-fn a_liar_that_pads_its_votes_is_punished_under_version_2() {
-    a_false_vote_is_punished(padded(2));
+    a_false_vote_is_punished(padded());
 }

@@ -3,7 +3,7 @@
 use crate::{convict, entry, rejection, votes};
 use lattice_protocol::*;
 use lattice_relay::{
-    Refusal, Rejection, State,
+    Refusal, State,
     testing::{Net, chain, rules},
 };
 
@@ -15,13 +15,6 @@ pub fn order(net: &Net, rules: Rules, from_number: u64) -> Entry {
 
 pub fn upgrade(net: &mut Net, rules: Rules, from_number: u64) {
     net.step(&[order(net, rules, from_number)]);
-}
-
-fn waits(net: &Net, variant: u64) -> u64 {
-    match rejection(net, order(net, rules(variant), FROM_NEXT)) {
-        Rejection::QueueInTheWay { wait_ms } => wait_ms,
-        other => panic!("{other}"),
-    }
 }
 
 pub fn allow(net: &mut Net, change: impl FnOnce(&mut Allowance)) {
@@ -109,30 +102,6 @@ fn an_orphaning_does_not_bring_the_old_rules_back_for_later_blocks() {
 }
 
 #[test]
-fn higher_limits_spare_a_whole_queue_and_lower_ones_only_the_window() {
-    for (fuel, spared) in [(Limits::default().fuel + 1, queue(6000)), (1000, WINDOW)] {
-        let mut net = Net::of_version(2, 4, 1);
-        allow(&mut net, |allowance| allowance.limits.fuel = fuel);
-        (0..spared).for_each(|_| finalize(&mut net, 0));
-        refuses(&net, 0);
-    }
-}
-
-#[test]
-fn outgoing_rules_escape_neither_the_allowance_nor_the_quota() {
-    let cheap = Rules { limits: Limits { fuel: 1000, ..Limits::default() }, ..rules(1) };
-    let cuts: [fn(&mut Allowance); 2] =
-        [|it| it.limits.fuel = 1000, |it| it.module_quota = rules(1).module.len() as u32];
-    for (cut, spared) in cuts.into_iter().zip([WINDOW, 0]) {
-        let mut net = Net::of_version(2, 4, 1);
-        upgrade(&mut net, cheap.clone(), FROM_NEXT);
-        allow(&mut net, cut);
-        (0..spared).for_each(|_| finalize(&mut net, 0));
-        refuses(&net, 0);
-    }
-}
-
-#[test]
 fn higher_limits_do_not_drop_what_an_upgrade_spared() {
     let mut net = Net::new(4, 1);
     upgrade(&mut net, rules(1), FROM_NEXT);
@@ -167,50 +136,6 @@ fn an_upgrade_that_is_undone_drops_no_queued_block() {
     refuses(&net, 1);
 }
 
-#[test]
-fn a_fifth_upgrade_drops_no_queued_block() {
-    let mut net = Net::of_version(2, 4, 1);
-    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
-    // The queue drains for longer than an idle chain would have to wait.
-    for _ in 0..20 {
-        waits(&net, 5);
-        finalize(&mut net, 0);
-    }
-    finalize(&mut net, 1);
-    upgrade(&mut net, rules(5), FROM_NEXT);
-    for variant in 1..=5 {
-        finalize(&mut net, variant);
-    }
-}
-
-#[test]
-fn an_upgrade_waits_until_the_quota_holds_what_a_queue_may_name() {
-    let mut net = Net::of_version(2, 4, 1);
-    allow(&mut net, |it| it.module_quota = 2 * rules(1).module.len() as u32 + 9);
-    upgrade(&mut net, rules(1), FROM_NEXT);
-    waits(&net, 2);
-    finalize(&mut net, 0);
-    finalize(&mut net, 1);
-    upgrade(&mut net, rules(2), FROM_NEXT);
-}
-
-#[test]
-fn an_idle_chain_waits_once_for_four_upgrades_and_never_for_a_cut_or_a_named_block() {
-    let mut net = Net::of_version(2, 4, 1);
-    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
-    let wait_ms = waits(&net, 5);
-    assert!((60_000..=66_000).contains(&wait_ms), "{wait_ms}");
-    net.idle(wait_ms);
-    (5..=8).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
-    waits(&net, 9);
-    allow(&mut net, |it| it.limits.memory_bytes -= 1 << 16);
-    upgrade(
-        &mut net,
-        Rules { limits: Limits { memory_bytes: 32 << 20, ..rules(9).limits }, ..rules(9) },
-        1,
-    );
-}
-
 /// Each upgrade is to one of three rules, and a block may be signed before it and included after it.
 #[test]
 #[ignore = "slow"]
@@ -229,20 +154,9 @@ fn no_three_upgrades_drop_a_queued_block() {
     }
 }
 
-/// Bug 541. No queue can drain while the relay chain stands still.
-#[test]
-fn a_stall_does_not_end_an_orders_wait() {
-    let mut net = Net::of_version(2, 4, 1);
-    (1..=4).for_each(|variant| upgrade(&mut net, rules(variant), FROM_NEXT));
-    let later_ms = net.state.time_ms() + 600_000;
-    net.state = net.state.apply(&net.validator_set, later_ms, &[]).unwrap().state;
-    assert!(waits(&net, 5) > 60_000);
-    finalize(&mut net, 0);
-}
-
 /// An upgrade passes three pending blocks, and the first is then dropped.
-fn upgraded_before_a_drop(version: u8, lapses: bool) -> Net {
-    let mut net = Net::of_version(version, 12, 1);
+fn upgraded_before_a_drop(lapses: bool) -> Net {
+    let mut net = Net::new(12, 1);
     let pending = [0; 3].map(|variant| include(&mut net, variant));
     upgrade(&mut net, rules(1), FROM_NEXT);
     let restored: State = decode(&encode(&net.state)).unwrap();
@@ -268,31 +182,17 @@ fn assert_upgraded(net: &mut Net) {
 
 #[test]
 fn an_upgrade_outlasts_a_lapse() {
-    assert_upgraded(&mut upgraded_before_a_drop(3, true));
+    assert_upgraded(&mut upgraded_before_a_drop(true));
 }
 
 #[test]
 fn an_upgrade_outlasts_an_invalid_block() {
-    assert_upgraded(&mut upgraded_before_a_drop(3, false));
-}
-
-#[test]
-#[should_panic(expected = "the upgrade is undone")] // Open bug 1150.
-fn an_upgrade_outlasts_a_lapse_under_version_2() {
-    assert_upgraded(&mut upgraded_before_a_drop(2, true));
-}
-
-#[test]
-fn under_version_2_an_upgrade_must_be_ordered_again_after_a_drop() {
-    let mut net = upgraded_before_a_drop(2, true);
-    assert_eq!(net.header(&chain(0), 0).rules, rules(0).hash());
-    upgrade(&mut net, rules(1), FROM_NEXT);
-    assert_upgraded(&mut net);
+    assert_upgraded(&mut upgraded_before_a_drop(false));
 }
 
 #[test]
 fn a_sibling_from_before_an_upgrade_can_follow_a_drop_until_the_new_rules_are_named() {
-    let mut net = upgraded_before_a_drop(3, true);
+    let mut net = upgraded_before_a_drop(true);
     net.idle(6000);
     let sibling = Header { rules: rules(0).hash(), ..net.header(&chain(0), 9) };
     net.step(&[entry(net.candidate(sibling))]);
@@ -307,10 +207,9 @@ fn schedule(net: &Net) -> Vec<(u64, Digest)> {
 
 #[test]
 fn an_upgrade_that_queued_blocks_have_put_off_outlasts_their_drop_also_in_the_next_epoch() {
-    let mut old = Net::of_version(2, 12, 1);
+    let mut old = Net::new(12, 1);
     upgrade(&mut old, rules(1), FROM_NEXT);
-    let mut charter = old.charter(old.everyone(), &[], old.validator_set.params().clone());
-    charter.0.version = 3;
+    let charter = old.charter(old.everyone(), &[], old.validator_set.params().clone());
     let mut net = old.hand_over(&charter);
     let queued = [0; 2].map(|variant| include(&mut net, variant));
     convict(&mut net, queued[0]);

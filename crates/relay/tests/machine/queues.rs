@@ -1,4 +1,4 @@
-//! From version 3 on, no wait and no cut takes a queued block's rules away (bug 303).
+//! No wait and no cut takes a queued block's rules away (bug 303).
 
 use crate::{
     convict,
@@ -85,8 +85,8 @@ fn a_lower_quota_spares_a_queued_blocks_module_whose_room_nobody_else_gets() {
 }
 
 /// For how long a block of 4 MB stops its chain after this cut.
-fn price_ms(version: u8, from_number: Option<u64>) -> u64 {
-    let mut net = Net::of_version(version, 4, 1);
+fn price_ms(from_number: Option<u64>) -> u64 {
+    let mut net = Net::new(4, 1);
     let large = Header { bundle_bytes: 4_000_000, ..net.header(&chain(0), 0) };
     let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
     (allowance.limits.bundle_bytes, allowance.reservation.mean_bundle_bytes) = (1000, None);
@@ -102,14 +102,8 @@ fn price_ms(version: u8, from_number: Option<u64>) -> u64 {
 /// Bug 1630. A cut that begins far ahead must not buy large blocks at the price of small ones.
 #[test]
 fn only_the_queue_that_a_cut_of_bundles_spares_pays_as_if_it_kept_to_it() {
-    assert_eq!(price_ms(3, None), 3000);
-    assert!(price_ms(3, Some(1000)) > 150_000);
-}
-
-#[test]
-#[should_panic(expected = "the next waits for minutes")] // Open bug 1630.
-fn a_spared_block_keeps_its_rate_under_version_2() {
-    assert_eq!(price_ms(2, None), 3000, "the next waits for minutes");
+    assert_eq!(price_ms(None), 3000);
+    assert!(price_ms(Some(1000)) > 150_000);
 }
 
 /// Bugs 1571 and 1572.
@@ -202,95 +196,21 @@ fn no_mix_of_orders_that_name_no_block_drops_a_queued_one() {
     }
 }
 
-/// The next epoch of version 3, after these orders under this `version`.
-fn after(version: u8, orders: impl FnOnce(&mut Net)) -> Net {
-    let mut old = Net::of_version(version, 4, 1);
+/// The next epoch, after these orders.
+fn after(orders: impl FnOnce(&mut Net)) -> Net {
+    let mut old = Net::new(4, 1);
     orders(&mut old);
-    let mut charter = old.charter(0..4, &[], old.validator_set.params().clone());
-    charter.0.version = 3;
+    let charter = old.charter(0..4, &[], old.validator_set.params().clone());
     old.hand_over(&charter)
 }
 
 /// Bug 1572.
 #[test]
 fn a_block_ends_all_that_an_upgrade_in_the_last_epoch_displaced() {
-    for version in [2, 3] {
-        let mut net = after(version, |old| {
-            allow(old, |it| it.limits.fuel += 1);
-            upgrade(old, rules(1), FROM_NEXT);
-        });
-        finalize(&mut net, 1);
-        assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
-    }
-}
-
-/// Orders overtake a gateway's queue under version 2, which then drains under version 3.
-#[test]
-fn no_queue_that_version_2_would_take_is_dropped_by_leaving_it() {
-    for seed in 0..16_u64 {
-        let (mut queue, mut stayed) = (Vec::new(), None);
-        let risen = after(2, |old| {
-            for step in 0..3_u64 {
-                let dice = Digest::of("dice", &(seed, step)).number();
-                let limits = old.state.chain(&chain(0)).unwrap().limits;
-                let next = order(old, Rules { limits, ..rules(dice / 2 % 3) }, FROM_NEXT);
-                match dice % 2 {
-                    0 if step < 2 => allow(old, |it| it.limits.fuel += 1),
-                    _ if old.try_step(std::slice::from_ref(&next)).is_ok() => _ = old.step(&[next]),
-                    _ => {}
-                }
-                let now = old.state.chain(&chain(0)).unwrap().info();
-                (0..dice / 6 % 3 * 9)
-                    .for_each(|_| queue.push(now.rules_at(queue.len() as u64 + 1).hash));
-            }
-            stayed = Some(old.clone());
-        });
-        let taken = |mut net: Net| {
-            let takes = |&&rules: &&Digest| {
-                net.idle(3000);
-                net.step(&net.commitments_due());
-                let block =
-                    [crate::entry(net.candidate(Header { rules, ..net.header(&chain(0), 0) }))];
-                let fits = net.try_step(&block).is_ok();
-                if fits {
-                    net.step(&block);
-                    net.approve(net.state.next_serial() - 1);
-                }
-                fits
-            };
-            queue.iter().take_while(takes).count()
-        };
-        assert_eq!(taken(risen), taken(stayed.unwrap()), "seed {seed}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "its queue is forgotten")] // Open bug 1573.
-fn a_slowed_chain_leaves_version_2_with_its_window() {
-    let net =
-        after(2, |old| [250, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms)));
-    assert_eq!(net.state.chain(&chain(0)).unwrap().window(), window(250), "its queue is forgotten");
-}
-
-#[test]
-#[should_panic(expected = "it can come back")] // Open bug 1572.
-fn a_block_ends_all_that_an_upgrade_displaced_under_version_2() {
-    let mut net = Net::of_version(2, 4, 1);
-    allow(&mut net, |it| it.limits.fuel += 1);
-    upgrade(&mut net, rules(1), FROM_NEXT);
+    let mut net = after(|old| {
+        allow(old, |it| it.limits.fuel += 1);
+        upgrade(old, rules(1), FROM_NEXT);
+    });
     finalize(&mut net, 1);
     assert!(net.state.chain(&chain(0)).unwrap().info().outgoing.is_empty(), "it can come back");
-}
-
-/// So the rest of bug 1573 has no fix that keeps every other chain's bound on its outgoing rules.
-#[test]
-fn version_2_hands_a_slowed_chain_over_like_one_that_never_was_fast() {
-    let [slowed, usual] = [250, 6000].map(|first_ms| {
-        let mut old = Net::of_version(2, 4, 1);
-        [first_ms, 6000].into_iter().for_each(|ms| old.set_interval(&chain(0), ms));
-        let new = old.close(&old.charter(0..4, &[], old.validator_set.params().clone()));
-        let records = new.validator_set.genesis().awaited().unwrap().1.to_vec();
-        (records, old.arrival().leaves[0].record.clone())
-    });
-    assert_eq!(slowed, usual);
 }

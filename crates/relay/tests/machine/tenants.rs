@@ -374,9 +374,9 @@ fn an_order_about_the_burst_does_not_bring_a_later_cut_forward() {
 
 /// Bug 1980. An owner gives this order to make room, and the next upload then waited for its debt.
 #[test]
-fn naming_the_present_rules_again_is_not_charged_as_a_module_from_version_3_on() {
-    for (version, less_fuel, is_charged) in [(2, 0, true), (3, 0, false), (3, 1, true)] {
-        let (mut net, rules) = (Net::of_version(version, 4, 1), padded(1, 100_000));
+fn naming_the_present_rules_again_is_not_charged_as_a_module() {
+    for (less_fuel, is_charged) in [(0, false), (1, true)] {
+        let (mut net, rules) = (Net::new(4, 1), padded(1, 100_000));
         let first = upload(&mut net, 0, &rules, 1);
         net.step(&[first]);
         let debt = |net: &Net| of(net, 0).chain_update_debt(net.state.time_ms());
@@ -390,7 +390,7 @@ fn naming_the_present_rules_again_is_not_charged_as_a_module_from_version_3_on()
             from_number: 1,
         };
         net.step(&[net.chain_update(&net.producer, again)]);
-        assert_eq!(debt(&net) > before + 50_000, is_charged, "{version}, {less_fuel}");
+        assert_eq!(debt(&net) > before + 50_000, is_charged, "{less_fuel}");
     }
 }
 

@@ -51,8 +51,7 @@ impl Chronicle {
                 format!("a closed epoch included {:?}", candidate.header.body.id())
             })?,
             // No predecessor waits for this one, which only seeds the leaders.
-            Entry::Beacon(beacon)
-                if beacon.height == 0 && set.seats().is_none() && set.has_version(3) => {}
+            Entry::Beacon(beacon) if beacon.height == 0 && set.seats().is_none() => {}
             Entry::Beacon(beacon) if beacon.height == READY_HEIGHT => {
                 let absent = set.thresholds().size() - self.present.len();
                 let is_allowed = Some(absent) <= absences.map(usize::from)

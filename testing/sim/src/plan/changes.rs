@@ -12,8 +12,6 @@ use std::collections::BTreeSet;
 
 /// With it, a successor waits 5 s for the absent and not two minutes, which is much cheaper to play.
 const SHORT_RETENTION_MS: u64 = 3_600_000;
-/// Seeds from here on begin under version 2, and change to the newest. No commit draws one.
-pub const FIRST_RISING_SEED: u64 = 1 << 48;
 
 #[derive(Clone, Debug, Default)]
 pub struct Change {
@@ -27,8 +25,6 @@ pub struct Change {
     pub absences: Option<u16>,
     /// By default it stays.
     pub retention_ms: Option<u64>,
-    /// The genesis's. By default it stays.
-    pub version: Option<u8>,
 }
 
 impl Change {
@@ -81,14 +77,6 @@ impl Plan {
             }
         }
         self
-    }
-
-    /// The same plan under version 2, until its first change brings the newest.
-    pub(super) fn rising(self) -> Self {
-        let mut plan = self.with_changes();
-        plan.setup.version = 2;
-        plan.changes[0].version = Some(lattice_protocol::format::GENESIS.version);
-        plan
     }
 
     /// Whether those who are well make a quorum in every epoch.

@@ -176,9 +176,7 @@ impl World {
         let params = self.validator_set().params().clone();
         let retention_ms = change.retention_ms.unwrap_or(params.retention_ms);
         let params = Params { retention_ms, ..params };
-        let mut new =
-            deal_charter(rng, self.validator_set(), seats, params, |_| Default::default());
-        new.genesis.version = change.version.unwrap_or(new.genesis.version);
+        let new = deal_charter(rng, self.validator_set(), seats, params, |_| Default::default());
         (new, operators)
     }
 

@@ -28,7 +28,6 @@ mod lag;
 mod late_scenarios;
 mod leaders;
 mod lost_hints;
-mod newest;
 mod overload;
 mod owners;
 mod parts;

@@ -68,8 +68,7 @@ impl<'a> Sending<'a> {
 
     /// Gives a registration a last height, and begins anew once that has passed.
     async fn date(&mut self) -> Result<(), Error> {
-        let can_end = self.client.validator_set().has_version(3);
-        let Some(registration) = self.order.registration().filter(|_| can_end).cloned() else {
+        let Some(registration) = self.order.registration().cloned() else {
             return Ok(());
         };
         let height = STEP_HEIGHTS * self.client.change(None, |it| it.height / STEP_HEIGHTS).await?;

@@ -1,8 +1,6 @@
 //! What an epoch still needs of those before it.
 
-use super::{
-    FIRST, change, free_turns, join, network, newcomer, plan, wait_for_status, wait_until_settled,
-};
+use super::{FIRST, change, free_turns, network, newcomer, plan, wait_for_status};
 use crate::{common::eventually, site::Site};
 use lattice_node::Config;
 use serde_json::json;
@@ -185,46 +183,4 @@ fn an_offender_is_named_by_its_key_and_returns_only_with_a_pardon() {
     let is_refused = site.attempt(&plan(3, &all, "")).is_err_and(|why| why.contains(&pardon));
     assert_eq!((&said["epoch"], &said["key"], is_refused), (&json!(1), key, true));
     site.run(&plan(3, &all, &pardon));
-}
-
-#[test]
-#[ignore = "long"]
-fn a_change_completes_while_half_of_each_epoch_run_version_2() {
-    let site = &Site::new();
-    let mut old = super::network_of_version(site, 2, 10_000);
-    let id = submit(site);
-    let start = |release, home: String| {
-        site.start("restarted", &format!("{release} validator --config {home}/config.toml"))
-    };
-    for (name, validator) in old.iter_mut().enumerate().take(2) {
-        validator.terminate();
-        *validator = start("second", name.to_string());
-    }
-    let newer = site.run(&plan(2, &["0", "1", "2", "3"], ""));
-    let old_join = join(&newer, "0", 2, "--config 0/config.toml").replacen("new", "second", 1);
-    site.refuses(&old_join, "version 3");
-    let status = site.json(&format!("{}/v1/change", site.apis("genesis.json")[0]));
-    assert!(status["phase"]["open"].is_object() && status["endorsements"] == json!([]), "{status}");
-
-    let plan = site.run(&plan(2, &["0", "1", "2", "3"], "").replacen("new", "second", 1));
-    let mut new =
-        [("second", "0"), ("second", "1"), ("new", "2"), ("new", "3")].map(|(release, name)| {
-            let line = join(&plan, name, 2, &format!("--config {name}/config.toml"));
-            site.start(&format!("{name}-in-2"), &line.replacen("new", release, 1))
-        });
-    wait_until_settled(site, 2);
-    for api in site.apis("0/2/genesis.json") {
-        assert_eq!(site.json(&format!("{api}/v1/chains/busy/final/1"))["ruling"]["block"], id);
-    }
-    // Only this version can say that it has its copies.
-    new[0].terminate();
-    new[0] = start("new", "0/2".into());
-    for validator in &mut old {
-        assert!(eventually("it has ended", || validator.0.try_wait().unwrap()).success());
-    }
-    for release in ["second", "new"] {
-        site.run(&format!(
-            "{release} submit --genesis 0/2/genesis.json --key team.key busy bundle"
-        ));
-    }
 }

@@ -45,15 +45,10 @@ fn newcomer(site: &Site, name: &str) {
 
 /// Four validators in the folders `0` to `3`, with their cards and the chain `busy`.
 fn network(site: &Site, retention_ms: u64) -> Vec<Running> {
-    network_of_version(site, lattice_protocol::format::GENESIS.version, retention_ms)
-}
-
-fn network_of_version(site: &Site, version: u8, retention_ms: u64) -> Vec<Running> {
     let place =
         |_| (format!("127.0.0.1:{}", free_turns()), format!("http://127.0.0.1:{}", free_turns()));
     let params = Params { retention_ms, ..Params::default() };
-    let mut founded = deal(&mut rand::rng(), 4, params, Vec::new(), place);
-    founded.genesis.version = version;
+    let founded = deal(&mut rand::rng(), 4, params, Vec::new(), place);
     site.write("genesis.json", founded.genesis.to_json());
     keyfile::write(&site.path("registrar.key"), &founded.registrar, None).unwrap();
     let start = |(index, member): (usize, &lattice_protocol::Member)| {

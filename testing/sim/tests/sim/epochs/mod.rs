@@ -72,11 +72,11 @@ fn a_fifth_joins_and_then_all_are_replaced_while_queues_are_full() {
 }
 
 #[test]
-fn the_same_validators_rise_from_version_2_to_3_while_queues_are_full() {
-    let mut setup = Setup { version: 2, ..network(4) };
+fn the_same_validators_begin_a_new_epoch_while_queues_are_full() {
+    let mut setup = network(4);
     add_chains(&mut setup, 2, load(250, 2000, 1.0));
     setup.chains.push(Conduct::Flood);
-    let longest_ms = change_in_turn(&setup, &[Change { version: Some(3), ..Change::to(0..4) }]);
+    let longest_ms = change_in_turn(&setup, &[Change::to(0..4)]);
     assert!(longest_ms < 10_000, "{longest_ms}");
 }
 

@@ -1,6 +1,6 @@
-//! Under the newest version of the genesis, the first beacon reshuffles the leaders within a few views.
+//! The first beacon reshuffles the leaders within a few views.
 
-use crate::net::{FIRST_NEW_SEED, run};
+use crate::net::run;
 use lattice_protocol::Entry;
 use lattice_relay::testing::beacon;
 
@@ -8,8 +8,7 @@ use lattice_relay::testing::beacon;
 #[test]
 fn the_first_reshuffle_splits_nobody_off_who_is_absent_wiped_or_restarted() {
     for heights in 0..14 {
-        run(4, FIRST_NEW_SEED + heights, async |net| {
-            assert!(net.validator_set.has_version(3));
+        run(4, (1 << 32) + heights, async |net| {
             net.advance(1, 3000).await;
             net.crash(3);
             net.consensus(0).submit(Entry::Beacon(beacon(&net.validator_set, &net.keys, 0)));
