@@ -116,10 +116,7 @@ def fail_over(net: Net, shop: Chain, meanwhile: Callable[[], object]) -> bool:
     print("the old ids are called", stages := [it["stage"] for it in said])
     assert stages == ["final"] * 5 + ["dropped"] and [it["id"] for it in said[:5]] == new
     for at in range(4):
-        if bundles[at] == bodies[at]:
-            assert shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == new[at + 1]
-        else:
-            shop.insist(f"/blocks?parent={old[at]}", bundles[at], 409, "wrong-mail")  # Bug 1881.
+        assert shop.insist(f"/blocks?parent={old[at]}", bundles[at]).json()["id"] == new[at + 1]  # Bugs 1881, 1856.
     return [queue(shop, old[at], bodies[at]) for at in range(4)] == new[1:]
 
 

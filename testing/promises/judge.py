@@ -334,6 +334,48 @@ def no(h):
             yield f"false refusal: {show(e)}"
 
 
+def losses(h):
+    """Each answer that lets a team send a body again: its event, the winner that it names, the parent and the recipe."""
+    for e in h.posts:
+        if (e["got"] or {}).get("code") == "wrong-parent":
+            yield e, e["got"].get("lost_to"), e["parent"], tuple(e["recipe"])
+    for e, status in h.statuses:
+        if "lost_to" in status:
+            yield e, status["lost_to"], status["parent"], h.recipes.get(status["id"])
+
+
+@rule
+def lost(h):
+    """A post is called lost only for a final block, and its body is never final on that parent or its twin."""
+    children = collections.defaultdict(list)
+    for block in h.final:
+        children[h.headers[block]["parent"]].append(block)
+
+    def has_body(block, recipe):
+        header = h.headers[block]
+        if block in h.recipes:
+            return h.recipes[block] == recipe
+        return rules.head(header["parent_head"], recipe, step_of(header)) == header["head"]
+
+    def final_twin(block):
+        """The final block with the same bodies as this one and all its ancestors."""
+        if block == rules.ZERO or block in h.final:
+            return block
+        if block in h.recipes:
+            return final_child(h.headers[block]["chain"], h.headers[block]["parent"], h.recipes[block])
+        return None
+
+    def final_child(chain, parent, recipe):
+        return next((it for it in children[final_twin(parent)] if h.headers[it]["chain"] == chain and has_body(it, recipe)), None)
+
+    for e, winner, parent, recipe in losses(h):
+        header = h.headers.get(winner)
+        if not winner or header and h.by_number.get((header["chain"], header["number"]), winner) != winner:
+            yield f"called lost without a final block: {show(e)}"
+        if recipe and (block := final_child(e.get("chain") or h.headers.get(winner, {}).get("chain"), parent, recipe)):
+            yield f"called lost, and final there as {block[:8]}: {show(e)}"
+
+
 @rule
 def fresh(h):
     def known_by(e):

@@ -158,7 +158,7 @@ def second_envelope(net: Net) -> tuple[Chain, str, bytes]:
     return shop, query, shop.insist(f"/prepare?{query}", b"").body
 
 
-@case("long", open_bug=1856)
+@case("landing")
 def second_envelope_after_a_restart(net: Net) -> bool:
     """A bundle whose messages were left to the gateway stands for the final one after a restart too (bug 1856)."""
     shop, query, bundle = second_envelope(net)
@@ -177,11 +177,12 @@ def wish_after_a_backup(net: Net) -> bool:
     """An old disk gives no 200 to a bundle whose `take` was named after the copy (P303; bug 2061)."""
     shop, query, bundle = second_envelope(net)
     shop.gateway.copy_disk()
-    assert shop.insist(f"/prepare?{query}&take=bank:2", b"").body == bundle
+    named = shop.insist(f"/prepare?{query}&take=bank:2", b"").body
+    assert named[16:] == bundle[16:], "they differ only in their marks"
     shop.make(b"", f"{query}&take=bank:1")
     shop.gateway.roll_back()
     bring_back([shop.gateway])
-    return bool(shop.insist(f"/blocks?parent={ZERO}", bundle, 409, "wrong-mail"))
+    return bool(shop.insist(f"/blocks?parent={ZERO}", named, 409, "wrong-mail"))
 
 
 @case("long")

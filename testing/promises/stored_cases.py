@@ -170,7 +170,7 @@ def stored_under_a_new_key(net: Net, restarts: bool = True) -> bool:
     gateway.roll_back()
     bring_back([*net.v, gateway])
     print("a sibling gets:", answer := post(net, gateway, b"a sibling", f"parent={first}"))
-    return answer.get("code") == "wrong-parent"
+    return bool(answer.get("code") == "contested" and answer["rival"]["id"] == block)
 
 
 @case("landing")

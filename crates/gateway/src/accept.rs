@@ -4,10 +4,11 @@ use super::{
     Disk, DiskError, Gateway,
     crossing::Twins,
     ledger::{Ledger, disk_fails, terms_are_old},
-    parents::{doubt, leads_elsewhere},
+    parents::doubt,
     repeats::in_doubt,
+    rivals::{has_another_head, kept_out_by, leads_elsewhere, parent_failed},
     twins::{Fate, post_again_after},
-    wishes::{Wishes, has_another_envelope},
+    wishes::{Asked, has_another_envelope},
 };
 use bytes::Bytes;
 use lattice_client::{Draft, Work, blocking, describes, has_body};
@@ -15,7 +16,8 @@ use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_protocol::{BlockId, Head, Header, SignedHeader, Tip, ValidatorSet};
+use lattice_mail::Opened;
+use lattice_protocol::{BlockId, Head, Header, Mail, SignedHeader, Tip, ValidatorSet};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -25,7 +27,7 @@ use tokio::time::timeout;
 /// How long a post waits for a doubt about its parent to be settled.
 pub(super) const DOUBT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits to hear that its chain does not exist, or that its parent has lost.
-const DENIAL_TIME: Duration = Duration::from_secs(2);
+pub(super) const DENIAL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Post {
@@ -40,7 +42,6 @@ pub(super) struct Post {
     pub prepared: Option<Draft>,
     /// Whether a sure gateway has found its parent, and that is not below the final tip.
     pub is_placed: bool,
-    pub wishes: Wishes,
 }
 
 impl Post {
@@ -52,9 +53,15 @@ impl Post {
     }
 
     /// The same, if it was prepared again and has got another envelope.
-    pub fn stands_for(&self, header: &Header) -> bool {
+    pub fn stands_for(&self, validator_set: &ValidatorSet, header: &Header) -> bool {
+        // Rules without mail prepare a bare body.
+        let is_bare = header.mail.as_ref().is_some_and(|it| it.body == Mail::hash_of(&self.bundle));
+        let is_met = |opened: Opened| {
+            Asked::of(&opened).is_met_by(header)
+                && opened.envelope.verify(validator_set, &header.chain).is_ok()
+        };
         self.head.is_none_or(|head| head == header.head)
-            && self.wishes.are_met(&self.bundle, header)
+            && (is_bare || Opened::new(&self.bundle).is_ok_and(is_met))
     }
 }
 
@@ -160,7 +167,8 @@ impl Gateway {
                 return Err(problem);
             }
             return Err(match fate.await {
-                Ok(Ok(Some(Fate::Lost))) => leads_elsewhere(),
+                Ok(Ok(Some(Fate::Lost(winner)))) => leads_elsewhere(winner),
+                Ok(Ok(Some(Fate::Failed))) => parent_failed("or an ancestor has failed"),
                 Ok(Ok(Some(Fate::Twin(number)))) if number < parent.number && is_idle() => {
                     post_again_after(number)
                 }
@@ -256,7 +264,7 @@ impl Gateway {
             true => (true, true, true),
             false => (
                 describes(&validator_set, &header, &post.bundle),
-                post.stands_for(&header),
+                post.stands_for(&validator_set, &header),
                 has_body(&validator_set, &header, &post.bundle),
             ),
         };
@@ -264,7 +272,7 @@ impl Gateway {
         let has_its_body = has_its_body
             && (has_its_bundle
                 || child.header.mail.is_some()
-                || self.may_be_prepared(terms, child.number, bundle.clone()).await?);
+                || self.may_be_prepared(terms, child.number).await?);
         if child.parent != parent.id && (has_its_bundle || has_its_body) {
             return Err(self.unless_a_twin(parent).await);
         }
@@ -274,8 +282,7 @@ impl Gateway {
                 .await
                 .map(|()| child);
         }
-        let same = if has_its_bundle { ", with the same bundle and another head" } else { "" };
-        let BlockStatus { number, id, stage, .. } = child;
+        let BlockStatus { id, stage, .. } = child;
         // The post may repeat the rival.
         if stage != Stage::Final && self.ledger.borrow().newest(terms).is_none() {
             return Err(doubt());
@@ -283,12 +290,11 @@ impl Gateway {
         if self.ledger.borrow().doomed.contains(&id) {
             self.ledger.borrow().has_no_doomed_block()?;
         }
-        if has_its_body && !has_its_bundle {
-            return Err(has_another_envelope(&child.header));
-        }
-        let taken =
-            format!("that would fork the chain: its block {number} is {id}, now {stage}{same}");
-        Err(Code::WrongParent.because(taken))
+        Err(match (has_its_bundle, has_its_body) {
+            (true, _) => has_another_head(&child),
+            (false, true) => has_another_envelope(&child.header),
+            (false, false) => kept_out_by(&child),
+        })
     }
 
     /// A repeat's 200 says as much as the first: the block is on disk. Its file may have been lost or

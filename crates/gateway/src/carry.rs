@@ -113,7 +113,7 @@ impl Gateway {
             // The winning line may only have the same body at its number.
             Undelivered::Undetermined(_) => {
                 let fate = tokio::time::timeout(RETRY, self.fate(header.id())).await;
-                let has_lost = matches!(fate, Ok(Ok(Some(Fate::Lost))));
+                let has_lost = matches!(fate, Ok(Ok(Some(Fate::Lost(_) | Fate::Failed))));
                 return if has_lost { Undelivered::Orphaned } else { why };
             }
             _ => return why,
@@ -125,7 +125,7 @@ impl Gateway {
                 Ok(Some(Fate::Twin(number))) => return behind_a_twin(number),
                 Err(problem) if problem.code.is_passing() => tokio::time::sleep(RETRY).await,
                 Err(problem) => return Undelivered::Undetermined(problem.detail),
-                Ok(Some(Fate::Lost)) => return Undelivered::Orphaned,
+                Ok(Some(Fate::Lost(_) | Fate::Failed)) => return Undelivered::Orphaned,
                 Ok(_) => return why,
             }
         }

@@ -28,6 +28,7 @@ mod reads;
 mod recover;
 mod repeats;
 mod restore;
+mod rivals;
 mod rounds;
 mod routes;
 mod rules;
@@ -96,7 +97,6 @@ struct Gateway {
     key: SigningKey,
     disk: Arc<Disk>,
     office: Arc<mail::Office>,
-    wishes: wishes::Wishes,
     room: server::metrics::DiskMetrics,
     ledger: watch::Sender<Ledger>,
     /// Readers reach the network only through this.
@@ -252,7 +252,6 @@ async fn open(
         key,
         disk: Arc::new(disk),
         office: earlier.map(|it| it.office.clone()).unwrap_or_default(),
-        wishes: earlier.map(|it| it.wishes.clone()).unwrap_or_default(),
         room: server::metrics::DiskMetrics::watch(folder),
         ledger: watch::Sender::new(ledger),
         turn: earlier.map(|it| it.turn.clone()).unwrap_or_default(),

@@ -1,6 +1,12 @@
 //! Finding the parent that a post names, and whether it may get another child.
 
-use super::{Gateway, ledger::open_status};
+use super::{
+    Gateway,
+    accept::DENIAL_TIME,
+    ledger::open_status,
+    rivals::{leads_elsewhere, parent_failed},
+    twins::Fate,
+};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, ChainInfo, Stage},
@@ -9,10 +15,6 @@ use lattice_protocol::{BlockId, Head, Tip};
 
 pub(super) fn doubt() -> Problem {
     Code::Unavailable.because("the log has a rival of a block handed in here")
-}
-
-pub(super) fn leads_elsewhere() -> Problem {
-    Code::WrongParent.because("the parent does not lead to the chain's final tip")
 }
 
 impl Gateway {
@@ -70,7 +72,10 @@ impl Gateway {
         match status.stage {
             _ if status.chain != self.chain => Err(unknown()),
             dead if dead.is_dead() => {
-                Err(Code::WrongParent.because(format!("the parent is {dead}")))
+                Err(match tokio::time::timeout(DENIAL_TIME, self.fate(id)).await {
+                    Ok(Ok(Some(Fate::Lost(winner)))) => leads_elsewhere(winner),
+                    _ => parent_failed(&format!("is {dead}")),
+                })
             }
             // The final tip was looked for above.
             Stage::Expired if status.number >= finalized.number => {

@@ -10,13 +10,14 @@ use lattice_protocol::{BlockId, Header};
 use std::time::Instant;
 
 /// Refusals that a chain update or a new tip can undo.
-const BY_STATE: [Code; 7] = [
+const BY_STATE: [Code; 8] = [
     Code::UnknownProducer,
     Code::Suspended,
     Code::TooLarge,
     Code::InvalidBlock,
     Code::TooSlow,
-    Code::WrongParent,
+    Code::Contested,
+    Code::ParentFailed,
     Code::WrongMail,
 ];
 
@@ -109,7 +110,10 @@ impl Gateway {
         let Some(parent) = post.parent else { return Err(problem) };
         let (mut children, mut may_lack_child) = {
             let ledger = self.ledger.borrow();
-            (ledger.taken_children(parent), ledger.may_lack_first_try(&post))
+            (
+                ledger.taken_children(parent),
+                problem.rival.is_none() && ledger.may_lack_first_try(&post),
+            )
         };
         // A queued block may hide its included rival.
         let next = self.ledger.borrow().final_number() + 1;
@@ -123,7 +127,8 @@ impl Gateway {
         }
         let validator_set = self.client.validator_set().clone();
         let compare = move |child: Header| {
-            let is_same = post.repeats(&validator_set, &child) || post.stands_for(&child);
+            let is_same =
+                post.repeats(&validator_set, &child) || post.stands_for(&validator_set, &child);
             (is_same || has_body(&validator_set, &child, &post.bundle)).then_some((child, is_same))
         };
         let child = match blocking(move || children.into_iter().find_map(compare)).await {

@@ -5,7 +5,8 @@ use super::{
     accept::Post,
     crossing::{Newest, as_asked},
     repeats::in_doubt,
-    wishes::has_another_envelope,
+    rivals::has_another_head,
+    wishes::{Asked, has_another_envelope},
 };
 use axum::{
     Extension, Json, Router,
@@ -22,6 +23,7 @@ use lattice_http::{
     server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
     wire::{BlockStatus, Stage},
 };
+use lattice_mail::Opened;
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, PartCount};
 use serde::Deserialize;
 use std::{
@@ -153,9 +155,8 @@ async fn post_block(
     if bundle.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    // Nobody else has a body of a chain's only producer.
-    let (mut was_placed, mut may_have_a_rival) = (false, options.current != Some(false));
-    let (gateway, mut status) = loop {
+    let mut was_placed = false;
+    let (gateway, answer) = loop {
         let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
         let (parent, taker) = (gateway.present_parent(options.parent).await, gateway.clone());
         let mut post = Post {
@@ -170,7 +171,6 @@ async fn post_block(
             current: options.current,
             prepared: None,
             is_placed: false,
-            wishes: gateway.wishes.clone(),
         };
         let accepted = tokio::spawn(async move {
             let _turn = turn;
@@ -187,26 +187,24 @@ async fn post_block(
                 && ledger.may_lack_first_try(&post)
         };
         was_placed = post.is_placed;
-        match (answer, post.parent) {
-            (Err(no), Some(parent)) if no.code == Code::WrongParent && may_have_a_rival => {
-                upload
-                    .hold(gateway.outwait_child(parent, bundle.clone()))
-                    .await
-                    .map_err(unread)??;
-                may_have_a_rival = false;
-            }
-            (Err(doubt), _) if doubt.code == Code::Internal && may_learn => {
-                upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
-            }
-            (answer, _) => break (gateway, answer?),
+        if !(may_learn && answer.as_ref().is_err_and(|doubt| doubt.code == Code::Internal)) {
+            break (gateway, answer);
+        }
+        upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
+    };
+    let has_mail = answer.as_ref().is_ok_and(|it| it.header.mail.is_some());
+    let asked = match options.wait.filter(|_| has_mail) {
+        Some(_) => blocking(move || Opened::new(&bundle).ok().as_ref().map(Asked::of)).await,
+        None => {
+            drop(bundle);
+            None
         }
     };
-    let wishes = options.wait.map(|_| gateway.wishes.clone());
-    let asked = match wishes {
-        Some(wishes) => blocking(move || wishes.of(&bundle)).await,
-        None => None,
-    };
     drop(upload);
+    let mut status = match answer {
+        Ok(status) => status,
+        Err(no) => return Err(waiting.hold(gateway.outwait_rival(no.clone())).await.unwrap_or(no)),
+    };
     let awaited = match options.wait {
         None => Stage::Received,
         Some(Awaited::Saved) => Stage::Saved,
@@ -233,9 +231,7 @@ async fn post_block(
             if twin.header.mail != status.header.mail {
                 return Err(has_another_envelope(&twin.header));
             }
-            let id = twin.ruling.block;
-            return Err(Code::WrongParent
-                .because(format!("block {id} is final with the same body, and another head")));
+            return Err(has_another_head(&BlockStatus::ruled(&twin)));
         }
         status = as_asked(BlockStatus::ruled(&twin), status.replaces.unwrap_or(status.id));
     }
@@ -248,6 +244,7 @@ async fn post_block(
     let mut status = gateway.with_place_in_queue(status);
     let is_current = gateway.newest().ledger.borrow().freshness.is_current_for(arrived);
     if !is_current && options.current != Some(false) && !status.stage.is_end() {
+        status.at_least = true;
         let next = status.waiting_for.map(|next| format!("; as last heard, for {next}"));
         status.waiting_for = Some(format!(
             "the validators to answer, so it may have come further{}",

@@ -4,7 +4,12 @@
 //! delivery asks here first, and an error claims nothing. A gateway that has lost its disk finds a
 //! twin only while that bundle and the old header are kept.
 
-use crate::{Gateway, grafts::if_known, parents::leads_elsewhere, questions::Care};
+use crate::{
+    Gateway,
+    grafts::if_known,
+    questions::Care,
+    rivals::{leads_elsewhere, parent_failed},
+};
 use lattice_client::Undelivered;
 use lattice_http::{
     Code, Problem,
@@ -22,7 +27,10 @@ pub(super) enum Fate {
     Open,
     /// It or its ancestor with this number is final under another id, so its bundle can still follow.
     Twin(u64),
-    Lost,
+    /// It or an ancestor will never be final as it was signed, and no final block has that place.
+    Failed,
+    /// This final block has another body in its place, or in an ancestor's.
+    Lost(BlockId),
 }
 
 pub(super) fn behind_a_twin(number: u64) -> Undelivered {
@@ -82,7 +90,8 @@ impl Gateway {
             Ok(Some(Fate::Twin(number))) if number == parent.number => {
                 Code::Unavailable.because("the parent has just become final under another id")
             }
-            Ok(Some(Fate::Lost)) => leads_elsewhere(),
+            Ok(Some(Fate::Lost(winner))) => leads_elsewhere(winner),
+            Ok(Some(Fate::Failed)) => parent_failed("or an ancestor has failed"),
             Ok(Some(Fate::Twin(number))) => post_again_after(number),
             Ok(Some(Fate::Open)) => {
                 Code::Unavailable.because("the parent has a rival, and may still win")
@@ -94,13 +103,24 @@ impl Gateway {
 
     /// No ruling tells that of a block which was never included, but each header is verified by its id.
     /// `None` if a header or the proof is gone.
-    pub(super) async fn fate(&self, mut id: BlockId) -> Result<Option<Fate>, Problem> {
+    pub(super) async fn fate(&self, id: BlockId) -> Result<Option<Fate>, Problem> {
+        let mut has_failed = false;
+        match self.fate_of_body(id, &mut has_failed).await {
+            Ok(Some(lost @ Fate::Lost(_))) => Ok(Some(lost)),
+            _ if has_failed => Ok(Some(Fate::Failed)),
+            fate => fate,
+        }
+    }
+
+    async fn fate_of_body(
+        &self,
+        mut id: BlockId,
+        has_failed: &mut bool,
+    ) -> Result<Option<Fate>, Problem> {
         let Some(tip) = self.ledger.borrow().finalized else { return Ok(None) };
         while id != tip.id {
             let Some(block) = self.any_status(id).await? else { return Ok(None) };
-            if block.stage.is_dead() || self.ledger.borrow().flawed.contains(&id) {
-                return Ok(Some(Fate::Lost));
-            }
+            *has_failed |= block.stage.is_dead() || self.ledger.borrow().flawed.contains(&id);
             if block.number <= tip.number {
                 let Some(winner) = unless_expired(self.due_proof(block.number).await)? else {
                     return Ok(None);
@@ -108,7 +128,7 @@ impl Gateway {
                 return Ok(Some(match self.is_final_as(&block.header, &winner).await? {
                     true if winner.ruling.block == id => Fate::Open,
                     true => Fate::Twin(block.number),
-                    false => Fate::Lost,
+                    false => Fate::Lost(winner.ruling.block),
                 }));
             }
             id = block.parent;
@@ -178,10 +198,12 @@ impl Gateway {
             (own.parent_head == winner.parent_head, self.ledger.borrow().status(own.parent));
         let parent = if has_its_start { known } else { self.any_status(own.parent).await? };
         match parent {
-            Some(parent) if parent.stage.is_dead() => return Ok(false),
             // With another number of validators, each step would fetch a bundle.
             Some(parent)
-                if own.chunk_root == winner.chunk_root || own.mail.is_some() || !has_its_start =>
+                if own.chunk_root == winner.chunk_root
+                    || own.mail.is_some()
+                    || !has_its_start
+                    || parent.stage.is_dead() =>
             {
                 if let Some(proof) = unless_expired(self.due_proof(parent.number).await)? {
                     return Box::pin(self.is_final_as(&parent.header, &proof)).await;

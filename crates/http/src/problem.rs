@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use lattice_protocol::{Proof, ProofError, RulingKind};
+use lattice_protocol::{BlockId, Proof, ProofError, RulingKind, Tip};
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
 use utoipa::ToSchema;
@@ -33,8 +33,15 @@ pub enum Code {
     WrongMethod,
     SlowRequest,
     UnknownParent,
-    /// The parent has another child, or is dead.
+    /// A gateway says this only of a post that is lost, and names the final block in `lost_to`. From
+    /// a backer it means that the header does not extend its chain.
     WrongParent,
+    /// The parent has another child, which is not final. Either may still win.
+    Contested,
+    /// The parent, or an ancestor, has failed as it was signed. Its body may still become final.
+    ParentFailed,
+    /// The body is final on this parent, with another head than was named.
+    WrongHead,
     WrongRules,
     /// The block's mailbox, time, proofs or receivers do not fit the relay chain. Prepare it again.
     WrongMail,
@@ -82,12 +89,14 @@ impl Code {
             }
             Expired | NoRecord | Dropped => StatusCode::GONE,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            InvalidBlock | TooSlow | BlockFailed | OrderRejected => {
+            InvalidBlock | TooSlow | BlockFailed | ParentFailed | WrongHead | OrderRejected => {
                 StatusCode::UNPROCESSABLE_ENTITY
             }
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            NotSynced | TimedOut | Unavailable | Moved => StatusCode::SERVICE_UNAVAILABLE,
+            NotSynced | TimedOut | Unavailable | Contested | Moved => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 
@@ -107,6 +116,8 @@ impl Code {
             code: self,
             retry_after_ms: self.is_passing().then_some(DEFAULT_RETRY_MS),
             chain_updates: None,
+            lost_to: None,
+            rival: None,
             block: None,
         }
     }
@@ -131,6 +142,13 @@ pub struct Problem {
     /// its chain get.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain_updates: Option<u64>,
+    /// The final block that has taken the place of this post, or of an ancestor. No other answer frees
+    /// a body for another parent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_to: Option<Box<BlockId>>,
+    /// With `contested`: the block with another body that has this post's place for now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival: Option<Box<Tip>>,
     #[serde(flatten)]
     #[schema(ignore, value_type = Object)]
     pub block: Option<Box<BlockStatus>>,

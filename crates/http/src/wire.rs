@@ -128,6 +128,10 @@ pub struct BlockStatus {
     pub parent: BlockId,
     pub head: Head,
     pub stage: Stage,
+    /// Set if the gateway could not ask the validators, so that the block may have come further than
+    /// its `stage` says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub at_least: bool,
     /// Whether two thirds are known to have stored it, so that its bundle lasts its day. That comes
     /// before `saved`. False claims nothing.
     #[serde(default)]
@@ -157,6 +161,7 @@ impl BlockStatus {
             parent: header.parent,
             head: header.head,
             stage,
+            at_least: false,
             stored: (Stage::Saved..=Stage::Final).contains(&stage),
             reason: stage.reason().map(Into::into),
             waiting_for: stage.waiting_for().map(Into::into),

@@ -18,8 +18,29 @@ pub const MAX_LETTERS: usize = 128;
 /// The messages of all of a block's letters.
 pub const MAX_TAKEN: usize = 32_768;
 
-/// Lets a gateway tell a prepared bundle from a body. Validators go by the header.
-const MARK: [u8; 16] = *b"\0lattice mail 1\0";
+/// Lets a gateway tell a prepared bundle from a body. Validators go by the header. The byte after it
+/// is the envelope's [`Leeway`].
+const MARK: [u8; 15] = *b"\0lattice mail 1";
+
+/// What a producer has left to its gateway, so that the same body in an envelope that differs only
+/// there can stand for this one. No rule reads it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leeway {
+    pub time: bool,
+    pub take: bool,
+}
+
+impl Leeway {
+    fn mark(self) -> ([u8; 15], u8) {
+        (MARK, u8::from(self.time) | u8::from(self.take) << 1)
+    }
+
+    /// That of a bundle, and what follows its mark.
+    fn of(bundle: &[u8]) -> Option<(Self, &[u8])> {
+        let (&bits, rest) = bundle.strip_prefix(&MARK)?.split_first().filter(|it| *it.0 < 4)?;
+        Some((Self { time: bits & 1 != 0, take: bits & 2 != 0 }, rest))
+    }
+}
 
 /// What an envelope takes of its block's limits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,13 +97,15 @@ pub struct Envelope {
     #[borsh(deserialize_with = "read_at_most::<MAX_LETTERS, _, _>")]
     pub letters: Vec<Letter>,
     deeds: Deeds,
+    #[borsh(skip)]
+    pub leeway: Leeway,
 }
 
 impl Envelope {
     /// For a block whose rules have yet to run.
     pub fn new(mailbox: Mailbox, time_ms: u64, mut letters: Vec<Letter>) -> Self {
         letters.sort_by(|one, other| one.sender().cmp(other.sender()));
-        Self { mailbox, time_ms, letters, deeds: Deeds::default() }
+        Self { mailbox, time_ms, letters, deeds: Deeds::default(), leeway: Leeway::default() }
     }
 
     /// Records what the rules have done. An empty letter goes, unless they needed it.
@@ -110,11 +133,11 @@ impl Envelope {
 
     /// The bundle.
     pub fn before(&self, body: &[u8]) -> Bytes {
-        [&encode(&(MARK, self)), body].concat().into()
+        [&encode(&(self.leeway.mark(), self)), body].concat().into()
     }
 
     pub fn is_before(bundle: &[u8]) -> bool {
-        bundle.starts_with(&MARK)
+        Leeway::of(bundle).is_some()
     }
 
     fn taken(&self) -> usize {
@@ -123,7 +146,7 @@ impl Envelope {
 
     pub fn cost(&self) -> Cost {
         Cost {
-            bytes: borsh::object_length(&(MARK, self)).expect("it is in memory"),
+            bytes: borsh::object_length(&(self.leeway.mark(), self)).expect("it is in memory"),
             letters: self.letters.len(),
             messages: self.taken() + self.deeds.sent.values().map(|all| all.0.len()).sum::<usize>(),
         }
@@ -210,8 +233,9 @@ impl Opened {
 
     /// Nothing is hashed before it is paid for.
     fn within(bundle: &Bytes, limit: u64) -> Result<Self, Flaw> {
-        let mut rest = bundle.strip_prefix(&MARK).ok_or(Flaw::Malformed)?;
-        let envelope = Envelope::deserialize(&mut rest).map_err(|_| Flaw::Malformed)?;
+        let (leeway, mut rest) = Leeway::of(bundle).ok_or(Flaw::Malformed)?;
+        let mut envelope = Envelope::deserialize(&mut rest).map_err(|_| Flaw::Malformed)?;
+        envelope.leeway = leeway;
         let cost = envelope.cost().fuel();
         if cost > limit {
             return Err(Flaw::Fuel { cost, limit });
@@ -243,7 +267,7 @@ impl Opened {
 
     /// What its header must say.
     pub fn mail(&self) -> Mail {
-        let Envelope { mailbox: parent, time_ms, letters, deeds } = &self.envelope;
+        let Envelope { mailbox: parent, time_ms, letters, deeds, .. } = &self.envelope;
         Mail {
             parent_mailbox: parent.root(),
             mailbox: self.mailbox.root(),

@@ -15,7 +15,7 @@ mod offer;
 mod pile;
 mod silence;
 
-pub use envelope::{Cost, Envelope, MAX_LETTERS, MAX_TAKEN, Opened};
+pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
 pub use letter::{Lacks, Letter, MAX_IN_A_LETTER, Source};
 pub use log::Log;

@@ -72,7 +72,7 @@ pub fn bad_input_gets_a_clear_error_and_harms_nothing(net: &Devnet, chain: &str)
         assert!(text(&status["reason"]).contains(why));
         let id = text(&refused["id"]);
         get(gateway, &format!("/v1/blocks/{id}/proof")).problem(404, "");
-        send(&format!("parent={id}"), b"child").problem(409, "refused");
+        send(&format!("parent={id}"), b"child").problem(422, "the parent is refused");
     }
 
     for server in [gateway, net.validator(1)] {
@@ -125,7 +125,7 @@ pub fn posts_repeat_safely_and_never_fork(net: &Devnet, chain: &str) {
     assert_eq!(ended(gateway, &wrong)["stage"], "refused");
     match child.status {
         200 => assert_eq!(ended(gateway, &child.json())["stage"], "orphaned"),
-        _ => drop(child.problem(409, "refused")),
+        _ => drop(child.problem(422, "the parent is refused")),
     }
     let next = send("wait=saved", "another").json();
     assert_eq!(next["parent"], blocks[4]["id"]);

@@ -31,7 +31,7 @@ impl Client {
         let no_bundle = match self.bundle(header.id()).await {
             Ok(bundle) => {
                 let invalid =
-                    |flaw| Code::WrongParent.because(format!("the parent is invalid: {flaw}"));
+                    |flaw| Code::ParentFailed.because(format!("the parent is invalid: {flaw}"));
                 return Ok(blocking(move || Opened::new(&bundle)).await.map_err(invalid)?.mailbox);
             }
             Err(error) => error,

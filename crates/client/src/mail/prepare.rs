@@ -3,7 +3,7 @@
 use crate::{Client, Code, Error, RunError, Runner, Work, blocking};
 use bytes::Bytes;
 use lattice_executor::Invalid;
-use lattice_mail::{Envelope, Letter, Mailbox, Offer, Opened};
+use lattice_mail::{Envelope, Leeway, Letter, Mailbox, Offer, Opened};
 use lattice_protocol::{ChainName, Head, Rules};
 use std::collections::BTreeMap;
 use tokio::runtime::Handle;
@@ -18,6 +18,7 @@ pub struct Preparation {
     /// The parent's.
     pub mailbox: Mailbox,
     pub time_ms: u64,
+    pub leeway: Leeway,
     pub body: Bytes,
     /// What the chain is allowed for a block.
     pub cpu_ms: u32,
@@ -35,7 +36,8 @@ impl Preparation {
     /// Runs the rules, and blocks for that long.
     pub fn with_all(&self, runner: &Runner, letters: Vec<Letter>) -> Result<Prepared, RunError> {
         let Self { rules, parent_head, body, .. } = self;
-        let open = Envelope::new(self.mailbox.clone(), self.time_ms, letters);
+        let mut open = Envelope::new(self.mailbox.clone(), self.time_ms, letters);
+        open.leeway = self.leeway;
         Runner::within(rules, (Work::default(), self.cpu_ms), body.len(), || {
             let (ran, spent, outbox) = runner.run_body(rules, *parent_head, &open, body)?;
             let mut envelope = open.clone();

@@ -33,7 +33,7 @@ use std::{
     ops::{Range, RangeInclusive},
     path::Path,
     str::FromStr,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 use store::{Origin, Store};
@@ -126,6 +126,8 @@ pub(super) struct Office {
     mailboxes: Mutex<VecDeque<(Digest, Mailbox)>>,
     /// Bodies are prepared one at a time.
     running: Arc<tokio::sync::Mutex<()>>,
+    /// Whether this run has given out an envelope.
+    has_prepared: AtomicBool,
     proving: tokio::sync::Mutex<()>,
     tallies: Mutex<tally::Tallies>,
     /// The senders whose letters fill their share, so that no more are fetched.
@@ -299,7 +301,7 @@ impl Gateway {
             None if is_final => self.due_proof(block.number).await?.header,
             None => self.client.polling().block(block.id).await?.header,
         };
-        (header.id() == block.id).then_some(header).ok_or_else(crate::parents::leads_elsewhere)
+        if header.id() == block.id { Ok(header) } else { Err(self.unless_a_twin(block).await) }
     }
 
     /// `None` only for a block that has no mailbox.

@@ -8,6 +8,7 @@ use lattice_client::{Runner, Work, blocking};
 use lattice_http::{Code, Problem, wire::ChainInfo};
 use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
+use std::sync::atomic::Ordering::Relaxed;
 
 impl Gateway {
     async fn uses_mail(&self, terms: &ChainInfo, number: u64) -> Result<bool, Problem> {
@@ -19,13 +20,11 @@ impl Gateway {
         &self,
         terms: &ChainInfo,
         number: u64,
-        bundle: Bytes,
     ) -> Result<bool, Problem> {
         // The rules of final blocks are not kept.
         let number = number.max(self.ledger.borrow().final_number() + 1);
-        let wishes = self.wishes.clone();
-        let is_known = blocking(move || wishes.of(&bundle).is_some()).await;
-        Ok(is_known
+        // An upgrade to mail may have been undone since the bundle was prepared.
+        Ok(self.office.has_prepared.load(Relaxed)
             || self.office.held.borrow().number > 0
             || self.uses_mail(terms, number).await?)
     }

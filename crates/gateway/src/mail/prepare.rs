@@ -1,7 +1,7 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::{Gateway, wishes::Wish};
+use crate::{Gateway, rivals::kept_out_by};
 use axum::{
     Extension,
     body::Body,
@@ -15,7 +15,7 @@ use lattice_http::{
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_mail::{Envelope, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
+use lattice_mail::{Envelope, Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
@@ -104,7 +104,16 @@ pub(super) async fn prepare(
         let (options, body) = (options.clone(), body.clone());
         Box::pin(async move { gateway.make(options, body, (arrived, caller)).await })
     });
-    let Made { bundle, headers } = upload.hold(make).await??;
+    let made = upload.hold(make).await?;
+    drop((body, upload));
+    let Made { bundle, headers } = match made {
+        Ok(made) => made,
+        Err(no) if no.rival.is_none() => return Err(no),
+        Err(no) => {
+            let (waiting, gateway) = (gateway.limits.waits.take(1)?, gateway.newest());
+            return Err(waiting.hold(gateway.outwait_rival(no)).await?);
+        }
+    };
     Ok((axum::response::AppendHeaders(headers), send(&gateway.limits, bundle)?).into_response())
 }
 
@@ -127,13 +136,6 @@ impl Gateway {
             && !is_current
             && self.looks_again(refusal, arrived).await?
         {
-            answer = attempt().await;
-        }
-        if answer.as_ref().is_err_and(|no| no.code == Code::WrongParent)
-            && let Ok((_, parent)) = self.place(options.parent).await
-        {
-            let waited = self.outwait_child(parent.id, body.clone()).await;
-            waited.map_err(|doubt| Code::Unavailable.because(doubt))?;
             answer = attempt().await;
         }
         let refusal = match answer {
@@ -182,9 +184,7 @@ impl Gateway {
         };
         if blocking(is_another).await {
             self.ledger.borrow().has_no_doomed_block()?;
-            let BlockStatus { number, id, stage, .. } = child;
-            return Err(Code::WrongParent
-                .because(format!("the chain's block {number} is another: {id}, now {stage}")));
+            return Err(kept_out_by(&child));
         }
         if child.header.mail.is_none() {
             return Ok(Made { bundle: body, ..Made::default() });
@@ -222,13 +222,14 @@ impl Gateway {
         if time_ms < mailbox.time_ms.max(1) {
             return Err(wrong(lattice_mail::Flaw::TimeFalls(mailbox.time_ms.max(1))));
         }
-        let wish = Wish { time: options.time_ms.is_some(), take: options.take.is_some() };
+        let leeway = Leeway { time: options.time_ms.is_none(), take: options.take.is_none() };
         let offer = match options.take {
             Some(take) => Err(self.take(take, &mailbox).await?),
             None => Ok(self.offer(terms, parent, &mailbox).await),
         };
         let (limits, cpu_ms) = (rules.limits, terms.allowance.reservation.cpu_ms);
-        let block = Preparation { rules, parent_head: parent.head, mailbox, time_ms, body, cpu_ms };
+        let block =
+            Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
         // A run cannot be cancelled, so it keeps its turn when its caller has gone.
         let run = tokio::spawn(async move {
@@ -249,7 +250,7 @@ impl Gateway {
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
-        self.wishes.note(&bundle, wish);
+        self.office.has_prepared.store(true, std::sync::atomic::Ordering::Relaxed);
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
         self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)

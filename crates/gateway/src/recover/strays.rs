@@ -43,12 +43,6 @@ fn doubt(why: &str, parent: BlockId) -> Problem {
 }
 
 impl Ledger {
-    fn unplaced_child(&self, parent: BlockId) -> Option<Tip> {
-        let mut open = self.alive.range(self.final_number() + 1..).map(|it| it.1);
-        open.find(|it| it.header.parent == parent && it.stage < Stage::Saved)
-            .map(|it| it.header.tip())
-    }
-
     fn is_new(&self, id: BlockId) -> bool {
         !self.knows(id) && !self.flawed.contains(&id)
     }
@@ -105,7 +99,7 @@ impl Gateway {
                 Some(Err(why @ Undelivered::Refused(_))) => why,
                 Some(Err(why)) if number == header.number => why,
                 Some(Err(why)) => match self.fate(status.id).await {
-                    Ok(Some(Fate::Lost)) => Undelivered::Orphaned,
+                    Ok(Some(Fate::Lost(_) | Fate::Failed)) => Undelivered::Orphaned,
                     // In a later epoch, its own twin follows without its team.
                     Ok(Some(Fate::Twin(number))) if is_first_epoch => behind_a_twin(number),
                     Ok(None) if is_first_epoch => why,
@@ -185,30 +179,6 @@ impl Gateway {
             ));
         }
         Ok(false)
-    }
-
-    /// A child that is only queued here may lose to the very body that it keeps out, if another gateway
-    /// has that. So it is given time to be included. Decide again afterwards.
-    pub(crate) async fn outwait_child(
-        &self,
-        parent: BlockId,
-        bundle: Bytes,
-    ) -> Result<(), Problem> {
-        self.until(DOUBT_TIME, |ledger| ledger.unplaced_child(parent).is_none()).await;
-        let open = {
-            let ledger = self.ledger.borrow();
-            ledger.unplaced_child(parent).zip(ledger.terms.clone().ok())
-        };
-        let Some((child, terms)) = open else { return Ok(()) };
-        let same = self.held_with_body(&terms, (parent, child.number), bundle).await?;
-        let ledger = self.ledger.borrow();
-        let may_win = |id| id != child.id && ledger.is_foreign(id) && !ledger.flawed.contains(&id);
-        // Until the parent is included, another may be its twin.
-        let is_open = child.number > terms.included.number + 1;
-        if same.iter().any(|it| (is_open || it.body.parent == parent) && may_win(it.body.id())) {
-            return Err(doubt("validators hold this body, and its rival is not included", parent));
-        }
-        Ok(())
     }
 
     async fn held_with_body(

@@ -242,6 +242,7 @@ async fn calls_losers_wrong(have_stages: bool) {
     for loser in line {
         let (status, body) = gateway.patiently(&format!("parent={}", loser.id()), "next").await;
         assert_eq!((status, &body["code"]), (409, &json!("wrong-parent")), "{body}");
+        assert_eq!(body["lost_to"], json!(winner.id()));
     }
 }
 

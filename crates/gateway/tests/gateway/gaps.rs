@@ -4,7 +4,7 @@ use crate::{
     archives::{keep_only, three_blocks},
     key_changes::copy_of,
     lost_disks::{draft, holding},
-    stand_in::{Gateway, Validators, ZEROS, until},
+    stand_in::{Gateway, Validators, ZEROS, assert_contested, until},
     twins::twins_of,
 };
 use lattice_protocol::Header;
@@ -86,8 +86,10 @@ async fn a_lost_block_that_was_saved_is_rebuilt() {
     validators.script(holding(vec![draft(&validators, origin, 8)], 0, None));
     let gateway = validators.gateway_on(disk, None).await;
     assert_eq!(gateway.patiently("", "new").await.1["parent"], blocks[2]["id"]);
-    let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
-    assert_eq!(status, 409, "{body}");
+    assert_contested(
+        gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await,
+        id(&blocks[0]),
+    );
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use crate::{
     lost_disks::{by_another_key, draft, holding},
-    stand_in::{Answer, Gateway, Validators, ZEROS, no, until},
+    stand_in::{Answer, Gateway, Validators, ZEROS, assert_contested, no, until},
 };
 use lattice_client::{
     Code, Draft,
@@ -99,8 +99,10 @@ async fn no_disk_signs_a_sibling_of_a_saved_block_that_a_retired_key_signed_firs
     validators.chain.lock().included = saved.tip();
     for disk in [TempDir::new().unwrap(), before, after] {
         let gateway = validators.gateway_on(disk, None).await;
-        let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
-        assert_eq!(status, 409, "{body}");
+        assert_contested(
+            gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await,
+            saved.id(),
+        );
         assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
     }
 }
@@ -170,8 +172,8 @@ async fn a_backup_signs_no_sibling_of_a_block_whose_new_signature_liars_have_wit
     ));
     let restored = validators.gateway_on(backup, None).await;
     assert_eq!(
-        restored.patiently(&format!("parent={ZEROS}"), "other").await.0,
-        409,
+        restored.patiently(&format!("parent={ZEROS}"), "other").await.1["code"],
+        "contested",
         "it signed a sibling"
     );
 }

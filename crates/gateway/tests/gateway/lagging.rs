@@ -1,7 +1,7 @@
 //! A third and one give an old state, unless they are asked to consult a quorum first. That takes
 //! liars and one honest validator that was just cut off.
 
-use crate::stand_in::{Gateway, Validators, ZEROS, is_look, no, until};
+use crate::stand_in::{Gateway, Validators, ZEROS, assert_contested, is_look, no, until};
 use axum::{Json, response::IntoResponse};
 use lattice_client::{
     Code,
@@ -156,8 +156,10 @@ async fn a_post_gets_no_sibling_of_a_block_that_a_reader_was_told_is_included() 
         let path =
             if by_status { format!("blocks/{}", saved.id()) } else { "chains/chain-0".into() };
         assert_eq!(gateway.get(&format!("/v1/{path}")).await.0, 200);
-        let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
-        assert_eq!(status, 409, "{body}");
+        assert_contested(
+            gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await,
+            saved.id(),
+        );
     }
 }
 

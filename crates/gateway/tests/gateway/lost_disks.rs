@@ -1,6 +1,6 @@
 //! A gateway that has lost its disk, while a block of its own is stored and not included.
 
-use crate::stand_in::{Answer, Gateway, PRODUCER, Validators, ZEROS, no, until};
+use crate::stand_in::{Answer, Gateway, PRODUCER, Validators, ZEROS, assert_contested, no, until};
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -68,8 +68,10 @@ async fn a_wiped_gateway_carries_on_from_its_saved_blocks() {
     let (hash, bundle) = (rules(0).hash(), first.bundle.clone());
     let invalid = Draft::new(&validators.set, &key, chain(0), origin, hash, Head([1; 32]), bundle);
     let gateway = wiped(&validators, vec![invalid, second.clone(), first], 399, None).await;
-    let (status, body) = gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await;
-    assert_eq!(status, 409, "{body}");
+    assert_contested(
+        gateway.patiently(&format!("parent={ZEROS}"), "a sibling").await,
+        second.header.body.parent,
+    );
     assert_eq!(gateway.patiently("", "next").await.1["parent"], second.id().to_string());
 }
 
@@ -84,7 +86,7 @@ async fn a_block_that_was_never_saved_does_not_hold_a_gateway_up() {
 
 /// Lying backers have had it stored. No ruling ends it unless it is included.
 #[tokio::test]
-async fn a_held_parent_that_is_invalid_is_called_wrong() {
+async fn a_held_parent_that_is_invalid_is_called_failed() {
     for failure in [None, Some(Code::InvalidBlock)] {
         let validators = Validators::start(4).await;
         let (origin, key) = (validators.chain.lock().included, SigningKey::new(&PRODUCER));
@@ -95,7 +97,8 @@ async fn a_held_parent_that_is_invalid_is_called_wrong() {
         for parent in line {
             let (status, body) =
                 gateway.patiently(&format!("parent={}", parent.id()), "next").await;
-            assert_eq!((status, body["code"].as_str()), (409, Some("wrong-parent")), "{body}");
+            assert_eq!((status, body["code"].as_str()), (422, Some("parent-failed")), "{body}");
+            assert!(body["lost_to"].is_null(), "{body}");
         }
         assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
     }

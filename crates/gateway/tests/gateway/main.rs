@@ -9,6 +9,7 @@ mod health;
 mod key_changes;
 mod lagging;
 mod long_lists;
+mod lost;
 mod lost_disks;
 mod old_terms;
 mod padded_proofs;

@@ -4,7 +4,7 @@ use crate::{
     archives::{keep_only, three_blocks},
     key_changes::copy_of,
     lost_disks::{draft, holding},
-    stand_in::{Validators, ZEROS, no, until},
+    stand_in::{Validators, ZEROS, assert_contested, no, until},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
@@ -129,16 +129,6 @@ pub fn cut_to_seven_bytes(validators: &Validators) {
     *validators.chain.lock() = ChainInfo { rules: rules(1).hash(), limits, outgoing, ..old };
 }
 
-#[tokio::test]
-#[should_panic(expected = "it is refused")] // Open bug 1622.
-async fn a_body_in_another_gateways_queue_is_not_refused() {
-    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
-    let (first, standby) = (validators.gateway().await, validators.gateway().await);
-    assert_eq!(first.patiently(&query, "12345678").await.0, 200);
-    cut_to_seven_bytes(&validators);
-    assert_ne!(standby.patiently(&query, "12345678").await.0, 413, "it is refused");
-}
-
 /// Bug 1853.
 #[tokio::test]
 async fn a_body_that_is_stored_on_its_parents_twin_is_not_refused() {
@@ -207,8 +197,8 @@ async fn a_standby_does_not_call_the_repeat_of_a_missed_block_untaken() {
 async fn in_an_outage_a_queued_rival_refuses_no_repeat() {
     let validators = Validators::start(4).await;
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
-    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
-    assert_eq!(gateway.patiently(&query, "two").await.0, 409);
+    let own = gateway.patiently(&query, "one").await.1;
+    assert_contested(gateway.patiently(&query, "two").await, &own["id"]);
     validators.script(|_, _| no(Code::NotSynced));
     until(async || (gateway.get("/readyz").await.0 == 503).then_some(())).await;
     assert_eq!(gateway.post(&query, "two").await.0, 500);

@@ -19,7 +19,7 @@ use lattice_relay::{
 };
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -296,13 +296,21 @@ impl Gateway {
         answer
     }
 
-    /// The first answer to a post that is not "try again".
+    /// The first answer to a post that is not "try again", or that names the block which keeps it out.
     pub async fn patiently(&self, query: &str, bundle: &'static str) -> Answer {
         let is_decided = |(status, body): &Answer| {
-            *status != 503 && !(*status == 500 && body["retry_after_ms"].is_u64())
+            body["code"] == "contested"
+                || *status != 503 && !(*status == 500 && body["retry_after_ms"].is_u64())
         };
         until(async || Some(self.post(query, bundle).await).filter(is_decided)).await
     }
+}
+
+/// The post was kept out by this block, and is not called lost.
+#[track_caller]
+pub fn assert_contested((status, body): Answer, rival: impl serde::Serialize) {
+    let said = json!([status, body["code"], body["rival"]["id"], body["lost_to"]]);
+    assert_eq!(said, json!([503, "contested", rival, null]), "{body}");
 }
 
 pub async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {

@@ -82,6 +82,7 @@ impl World {
             parent_head: own.included.head,
             mailbox: self.mailboxes[index].clone(),
             time_ms: self.net.state.time_ms(),
+            leeway: Default::default(),
             body: Bytes::copy_from_slice(body),
             cpu_ms: own.reservation.cpu_ms,
         }

@@ -71,6 +71,7 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
             parent_head: parent,
             mailbox: Default::default(),
             time_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            leeway: Default::default(),
             body: bundle.into(),
             cpu_ms: u32::MAX,
         };

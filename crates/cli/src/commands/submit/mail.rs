@@ -55,7 +55,8 @@ pub async fn prepare(
     let piles = piles.buffer_unordered(SENDERS_AT_ONCE).try_collect().await?;
     let offer = Offer::new(&piles, &mailbox, &epochs, (info.limits, cpu_ms), |_| false);
     let (parent_head, body) = (parent.head, body.to_vec().into());
-    let block = Preparation { rules, parent_head, mailbox, time_ms, body, cpu_ms };
+    let leeway = lattice_mail::Leeway { time: true, take: true };
+    let block = Preparation { rules, parent_head, mailbox, time_ms, leeway, body, cpu_ms };
     let prepared = client.with_most(block, offer).await?;
     for (from, reason) in &prepared.at_fault {
         eprintln!("the next message from {from} is left out, since {reason}");

@@ -1,0 +1,78 @@
+//! Only the final block at its number makes a post lost. No other answer frees its body.
+
+use crate::{
+    archives::keep_only,
+    repeats::cut_to_seven_bytes,
+    stand_in::{Answer, Validators, ZEROS, assert_contested, until},
+};
+use lattice_protocol::{Entry, Header, Proof};
+use serde_json::{Value, json};
+
+fn header_of(status: &Value) -> Header {
+    serde_json::from_value(status["header"].clone()).unwrap()
+}
+
+/// Makes `header` the chain's first final block.
+fn finalize(validators: &Validators, header: Header) -> Proof {
+    let mut net = validators.net();
+    net.step(&net.commitments_due());
+    net.step(&[Entry::Candidate(Box::new(net.candidate(header)))]);
+    let ruled = net.approve(0);
+    let proof = net.proof(&ruled, 0);
+    keep_only(validators, std::slice::from_ref(&proof));
+    proof
+}
+
+fn gist((status, body): Answer) -> Value {
+    json!([status, body["code"], body["lost_to"]])
+}
+
+/// Bug 2020. The standby cannot see the first gateway's block, and either may win.
+#[tokio::test]
+async fn a_post_is_lost_only_once_its_rival_is_final() {
+    for wins in [true, false] {
+        let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+        let (first, standby) = (validators.gateway().await, validators.gateway().await);
+        let own = first.patiently(&query, "pay").await.1;
+        let rival = standby.patiently(&query, "another").await.1;
+        assert_contested(standby.patiently(&query, "pay").await, &rival["id"]);
+        // An included block can lapse.
+        validators.chain.lock().included = header_of(&rival).tip();
+        assert_contested(standby.patiently(&query, "pay").await, &rival["id"]);
+
+        finalize(&validators, header_of(if wins { &own } else { &rival }));
+        let answer = standby.patiently(&query, "pay").await;
+        if wins {
+            assert_eq!(json!([answer.1["id"], answer.1["stage"]]), json!([own["id"], "final"]));
+        } else {
+            assert_eq!(gist(answer), json!([409, "wrong-parent", rival["id"]]));
+        }
+    }
+}
+
+/// Bug 1622.
+#[tokio::test]
+async fn a_refusal_by_new_limits_frees_no_body_that_another_gateway_has() {
+    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+    let (first, standby) = (validators.gateway().await, validators.gateway().await);
+    let own = first.patiently(&query, "12345678").await.1;
+    cut_to_seven_bytes(&validators);
+    assert_eq!(gist(standby.patiently(&query, "12345678").await), json!([413, "too-large", null]));
+    // The team keeps its parent, and puts a smaller block there.
+    assert_eq!(standby.patiently(&query, "smaller").await.0, 200);
+    finalize(&validators, header_of(&own));
+    let smaller = standby.patiently(&query, "smaller").await;
+    assert_eq!(gist(smaller), json!([409, "wrong-parent", own["id"]]));
+    assert_eq!(standby.patiently(&query, "12345678").await.1["stage"], "final");
+}
+
+/// Bug 2320.
+#[tokio::test]
+async fn a_final_body_is_not_called_lost_for_naming_another_head() {
+    let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
+    let gateway = validators.gateway().await;
+    finalize(&validators, header_of(&gateway.patiently(&query, "pay").await.1));
+    let query = format!("{query}&head={}", "1".repeat(64));
+    let post = async || Some(gateway.post_as_is(&query, "pay").await).filter(|it| it.0 < 500);
+    assert_eq!(gist(until(post).await), json!([422, "wrong-head", null]));
+}
