@@ -167,6 +167,9 @@ impl Gateway {
         // The parent is free only once this is on disk, or a restart would deliver the family beside
         // its replacements.
         self.insist(family.clone(), |disk, family| disk.bury(family)).await;
+        if number > self.ledger.borrow().final_number() {
+            self.give_up_damaged(number + 1).await;
+        }
         let forgotten = self.change(|ledger| ledger.bury(&family));
         family.into_iter().for_each(|status| drop(self.stages.send(status)));
         self.insist(forgotten, |disk, all| all.iter().try_for_each(|old| disk.forget(&old.header)))

@@ -36,7 +36,8 @@ pub(super) fn waits_for(what: &str, number: u64) -> Problem {
 pub(super) fn lacks((number, id): (u64, BlockId)) -> Problem {
     Code::NotSynced.because(format!(
         "the gateway's queue lacks block {number}, which is {id}; post each lost block again, and \
-         name its parent, or delete the queue's later files and restart"
+         name its parent. To give one up, delete the queue's later files and restart with \
+         --force-block {number}"
     ))
 }
 
@@ -464,9 +465,6 @@ impl Ledger {
             }
             self.alive.retain(|_, block| block.id != status.id);
             self.spares.retain(|spare| *spare != status.header);
-            if status.number > self.final_number() {
-                self.damaged.retain(|number, _| *number <= status.number);
-            }
             self.dead.push_back(status.clone());
             self.counts.dead += u64::from(status.stage != Stage::Expired);
         }

@@ -67,8 +67,8 @@ pub struct Config {
     /// What every request must carry as `Authorization: Bearer`.
     // `lattice gateway --token-file` says what it gains, why it is off and when to turn it on.
     pub token: Option<String>,
-    /// An operator's leave to sign a block with this number, although another may be stored there.
-    /// It counts only if that is the next number at the start.
+    /// An operator's leave to sign a block with this number, although another may be stored there,
+    /// or has a damaged file there. It counts only if that is the next number at the start.
     // It ends a wait for silent validators, and is off because it can fork the chain. Turn it on
     // only if nothing else can end that wait. The time that it saves was not measured. See
     // `journal/bugs/bug-13-gateway-lost-disk.md`.

@@ -1,4 +1,4 @@
-//! Which block belongs into a gap of the queue.
+//! Which block belongs into a gap of the queue, or in the place of a damaged file at its end.
 //!
 //! The block above a gap names only its last id. Another block at its lower end would take the place of
 //! one that has got 200, and strand all above. So the queue's ids are also kept outside it, in `line`.
@@ -7,8 +7,9 @@
 use crate::{
     Gateway, Ledger,
     accept::Post,
-    disk::{Disk, at, sealed, unsealed},
+    disk::{Disk, at, name_of, sealed, unsealed},
     ledger::lacks,
+    restore::set_aside,
 };
 use lattice_client::{Draft, blocking};
 use lattice_http::{Problem, wire::ChainInfo};
@@ -90,23 +91,35 @@ impl Gateway {
     /// Fails if another block than `draft` belongs in its place.
     pub(super) async fn fits_the_gap(&self, draft: &Draft) -> Result<(), Problem> {
         let (header, id) = (&draft.header.body, draft.id());
-        let (lost, has_crossed) = {
+        let (lost, may_have_crossed) = {
             let ledger = self.ledger.borrow();
-            let Some(missing) = ledger.missing() else { return Ok(()) };
-            if missing.number == header.number {
+            let missing = ledger.missing();
+            if let Some(missing) = missing.filter(|it| it.number == header.number) {
                 let fits = missing.id == id || ledger.has_loose_child_for(header);
                 return fits.then_some(()).ok_or_else(|| lacks((missing.number, missing.id)));
             }
             let Some(&lost) = ledger.damaged.get(&header.number) else { return Ok(()) };
-            (lost, ledger.loose.contains(&ledger.alive[&(missing.number + 1)].id))
+            // At the queue's end, nothing shows which epoch the name is from.
+            let is_loose = |it: Tip| ledger.loose.contains(&ledger.alive[&(it.number + 1)].id);
+            (lost, missing.is_none_or(is_loose))
         };
         if lost != id {
-            if !(has_crossed && self.had_id(draft.clone(), lost).await) {
+            if !(may_have_crossed && self.had_id(draft.clone(), lost).await) {
                 return Err(lacks((header.number, lost)));
             }
             self.epoch.originals.lock().insert(id, lost);
         }
         Ok(())
+    }
+
+    /// Frees the places of the damaged blocks from this number on. Their files go too, or the next
+    /// start would wait for them again.
+    pub(super) async fn give_up_damaged(&self, first: u64) {
+        for (number, block) in self.change(|ledger| ledger.damaged.split_off(&first)) {
+            tracing::warn!(%block, number, "a damaged block is given up");
+            let path = self.epoch.folder.join("queue").join(name_of(number, block));
+            _ = self.on_disk(move |disk| disk.is_in_place().and_then(|()| set_aside(&path))).await;
+        }
     }
 
     /// Whether `draft` is the twin of the block `old` of an earlier epoch.

@@ -46,7 +46,8 @@ pub struct Args {
     // `journal/bugs/bug-1240-gateway-signs-for-anybody.md`.
     #[arg(long, env = "LATTICE_NO_TOKEN")]
     no_token: bool,
-    /// Sign the block with this number, if it is the next, although another may be stored in its place
+    /// Sign the block with this number, if it is the next, although another may be stored in its
+    /// place, or is queued there in a damaged file
     // It ends a wait for silent validators, which no timer ends. It is off because the new block may
     // be the sibling of a stored one, and only one of them can be final. Turn it on for one start,
     // when the gateway's 503 asks for it and you can neither bring those validators back nor post

@@ -28,6 +28,9 @@ impl Gateway {
                 number = next,
                 "forced: the next block may be a sibling of a stored one"
             );
+            if self.ledger.borrow().alive.range(next..).next().is_none() {
+                self.give_up_damaged(next).await;
+            }
             return Vec::new();
         }
         let why = "the gateway waits for a quorum of validators with whole disks to list the blocks \

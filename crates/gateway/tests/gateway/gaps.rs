@@ -166,8 +166,8 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
     }
 }
 
+/// Bug 2181.
 #[tokio::test]
-#[should_panic(expected = "another block has its place")] // Open bug 2181.
 async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent() {
     let validators = Validators::start(4).await;
     let (blocks, disk) = losing(&validators, &[]).await;
@@ -176,6 +176,23 @@ async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent(
     waits_for(&gateway, "", &blocks[2]).await;
     let (status, _) = gateway.post(&format!("parent={}", id(&blocks[1])), "another").await;
     assert_ne!(status, 200, "another block has its place");
+}
+
+#[tokio::test]
+async fn only_a_force_of_its_own_number_gives_a_damaged_block_up_and_that_outlasts_a_restart() {
+    let validators = Validators::start(4).await;
+    let (blocks, disk) = losing(&validators, &[]).await;
+    for (number, block) in (2..).zip(&blocks[1..]) {
+        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+    }
+    let parent = format!("parent={}", id(&blocks[0]));
+    let gateway = validators.gateway_on(disk, Some(3)).await;
+    waits_for(&gateway, &parent, &blocks[1]).await;
+    let forced = validators.gateway_on(copy_of(&gateway), Some(2)).await;
+    let (status, another) = forced.patiently(&parent, "another").await;
+    assert_eq!(status, 200, "{another}");
+    let restarted = validators.gateway_on(copy_of(&forced), None).await;
+    assert_eq!(restarted.patiently("", "next").await.1["parent"], another["id"]);
 }
 
 /// Bug 1852.
