@@ -3,7 +3,7 @@
 //! Nothing inside a folder can show that its first or last file is gone, or the folder itself. So
 //! this is kept in a second folder, as the name of an empty file: a name cannot be torn.
 
-use crate::{extensions::Extensions, files::Files};
+use crate::{extensions::Extensions, files::Files, scars::ScarFiles};
 use commonware_runtime::{Clock, Error, Storage};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,13 +45,16 @@ impl Bounds {
 pub struct BoundsFile {
     partition: String,
     names: Vec<Bounds>,
+    pub scars: ScarFiles,
 }
 
 impl BoundsFile {
     pub async fn open<E: Storage + Clock>(files: &Files<E>) -> Result<Self, Error> {
         let partition = format!("{}-bounds", files.partition);
         let names = files.scan(&partition).await?;
-        Ok(Self { partition, names: names.iter().filter_map(|name| Bounds::parse(name)).collect() })
+        let scars = ScarFiles::among(&partition, &names);
+        let names = names.iter().filter_map(|name| Bounds::parse(name)).collect();
+        Ok(Self { partition, names, scars })
     }
 
     /// They are written before any mark in a segment says that a record is synced.
@@ -76,12 +79,8 @@ impl BoundsFile {
             files.context.open(&self.partition, &bounds.name()).await?;
         }
         for old in std::mem::replace(&mut self.names, vec![bounds]) {
-            // Somebody else may have removed it.
-            if old != bounds
-                && let Err(cause) = files.context.remove(&self.partition, Some(&old.name())).await
-                && files.scan(&self.partition).await?.contains(&old.name())
-            {
-                return Err(cause);
+            if old != bounds {
+                files.remove_name(&self.partition, &old.name()).await?;
             }
         }
         Ok(())

@@ -130,6 +130,14 @@ impl<E: Storage + Clock> Files<E> {
             removed => removed,
         }
     }
+
+    /// The same, for a name in another partition.
+    pub async fn remove_name(&self, partition: &str, name: &[u8]) -> Result<(), Error> {
+        match self.context.remove(partition, Some(name)).await {
+            Err(cause) if self.scan(partition).await?.iter().any(|it| it == name) => Err(cause),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Whether a file that is known to be of this version could not be opened because of its header.

@@ -16,6 +16,7 @@ use crate::{
     extensions::Extensions,
     files::Source,
     record::{FIRST_OFFSET, Header, Position},
+    scars::{Stretches, tail},
     writer::Outage,
 };
 use segments::{Segments, Slot};
@@ -64,6 +65,8 @@ pub struct Index {
     pub suspects: BTreeMap<u32, Suspicion>,
     /// The segments whose names now lead to other files than the open ones.
     pub replaced: BTreeSet<u32>,
+    /// No live record lies in them.
+    pub scars: Stretches,
     pub outage: Outage,
     /// The owner has said that nothing is missing, apart from `lost`.
     pub is_marked_whole: bool,
@@ -102,6 +105,19 @@ impl Index {
 
     pub fn is_whole(&self) -> bool {
         self.is_marked_whole && self.lost.is_empty() && self.suspects.is_empty()
+    }
+
+    /// Takes these damaged stretches as scars, but not the segments' parts in which something is alive.
+    pub fn note_scars(&mut self, mut damaged: Stretches) {
+        for segment in self.segments.iter() {
+            if damaged.overlaps(&tail(segment.number, 0))
+                && let Some(last) = segment.entries.live().last()
+                && damaged.contains(&segment.position(segment.entries.offsets[last]))
+            {
+                damaged.remove(tail(segment.number, 0));
+            }
+        }
+        self.scars.extend(damaged);
     }
 
     pub fn lost(&self) -> impl ExactSizeIterator<Item = &Key> {
@@ -205,6 +221,10 @@ impl Index {
         self.forgotten.remove(&entry.key);
         self.unread.remove(&entry.key);
         let segment = self.segments.of_mut(slot);
+        // It could not be read for a while, and may be relied on from now on.
+        if self.scars.contains(&segment.position(entry.offset)) {
+            self.scars.remove(tail(segment.number, 0));
+        }
         segment.live_bytes += u64::from(entry.bytes);
         segment.earliest_ms = segment.earliest_ms.min(entry.deadline_ms);
         self.tables.iter_mut().for_each(|table| table.insert(&self.segments, slot));

@@ -20,6 +20,7 @@ mod recover;
 mod register;
 mod reread;
 mod room;
+mod scars;
 mod scrub;
 mod store;
 mod twins;

@@ -8,6 +8,7 @@ use crate::{
     files::{File, Files, Opened, Source, Uncached, Unreadable, is_damage},
     index::{ENTRY_BITS, Index, UnreadTail},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, Position, decode_marks},
+    scars::{Stretches, tail},
     writer::OpenSegment,
 };
 use bytes::Bytes;
@@ -88,6 +89,8 @@ struct Replay {
     index: Index,
     /// Stretches of synced data that are gone or unreadable. Each held one record at least.
     holes: u64,
+    /// Where they lie. Each reaches to the end of its segment.
+    damaged: Stretches,
     /// The newest segment that has one.
     last_hole: Option<u32>,
     doubted: BTreeSet<Key>,
@@ -124,11 +127,12 @@ impl Replay {
             self.index.unread_tails.insert(number, UnreadTail { len: None, deadline_ms: u64::MAX });
         }
         self.index.add_segment(number, Arc::new(Unreadable));
-        self.note_hole(number);
+        self.note_hole(number, 0);
     }
 
-    fn note_hole(&mut self, number: u32) {
+    fn note_hole(&mut self, number: u32, offset: u32) {
         self.holes += 1;
+        self.damaged.insert(tail(number, offset));
         self.last_hole = self.last_hole.max(Some(number));
     }
 
@@ -144,7 +148,7 @@ impl Replay {
     /// Notices if the segment before is not the one that this one followed, but an old copy.
     fn check_link(&mut self, number: u32, link: Link) {
         if !self.before(number).is_none_or(|it| it.fits(link)) {
-            self.note_hole(number - 1);
+            self.note_hole(number - 1, 0);
         }
     }
 
@@ -170,7 +174,7 @@ impl Replay {
         self.has_synced |= contents.synced > FIRST_OFFSET;
         let has_hole = contents.end < contents.synced;
         if has_hole {
-            self.note_hole(number);
+            self.note_hole(number, contents.end);
         }
         if has_hole && contents.has_unread_tail {
             let deadline_ms = contents.latest_deadline_ms(self.segment_ms);
@@ -207,6 +211,8 @@ pub async fn recover<E: Storage + Clock>(
     if let (Some(first), Some(last)) = (known.first(), known.last()) {
         replay.holes += u64::from(last - first) + 1 - numbers.len() as u64;
         replay.last_hole = (*first..=*last).rfind(|number| numbers.binary_search(number).is_err());
+        replay.damaged.insert(tail(*first, 0).start..tail(*last, 0).end);
+        numbers.iter().for_each(|number| replay.damaged.remove(tail(*number, 0)));
     }
     let last = match (numbers.last().copied(), known.last().copied()) {
         (Some(segment), Some(any)) if segment == any => segment,
@@ -230,11 +236,11 @@ pub async fn recover<E: Storage + Clock>(
     let mut open = recover_last(files, last, owed.contains(&last), &mut replay).await?;
     if bounds.is_missing() && (replay.has_synced || last > 0) {
         // Segments may be gone from either end. A gap in the numbers tells later openings so.
-        replay.note_hole(open.number + 1);
+        replay.note_hole(open.number + 1, 0);
         replay.index.extensions.is_forgotten = true;
         open = begin_segment(files, open.number + 2, &mut replay).await?;
     }
-    let Replay { mut index, holes, last_hole, doubted, last_used, .. } = replay;
+    let Replay { mut index, holes, damaged, last_hole, doubted, last_used, .. } = replay;
     index.extensions = index.extensions.merge(bounds.get().extensions);
     if let Some(segment) = last_hole {
         index.extensions.note_hole(segment);
@@ -255,7 +261,12 @@ pub async fn recover<E: Storage + Clock>(
         index.outage.note_failure();
     }
     let damage = holes + index.lost().len() as u64;
-    index.is_marked_whole = bounds.get().is_whole && damage == 0;
+    let scars = bounds.scars.get();
+    let is_old = damaged.iter().all(|hole| scars.gaps(hole).next().is_none());
+    index.is_marked_whole = bounds.get().is_whole && is_old && index.lost().len() == 0;
+    index.note_scars(&scars | &damaged);
+    // An old copy of the segments uses those places again.
+    index.scars.remove(tail(open.number, 0).start..u64::MAX);
     Ok(Recovered { index, open, indexed, bounds, damage })
 }
 

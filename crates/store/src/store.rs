@@ -282,7 +282,7 @@ impl SegmentStore {
     }
 
     /// Whether it was [marked whole](Self::mark_whole), and no loss is known since that has not
-    /// been made good. A new segment store is not, nor one in which opening found damage.
+    /// been made good. A new segment store is not, nor one in which opening found new damage.
     pub fn is_whole(&self) -> bool {
         self.shared.index.lock().is_whole()
     }

@@ -13,6 +13,7 @@ use crate::{
     index::{ENTRY_BITS, Found},
     record::{FIRST_OFFSET, HEADER_BYTES, Header, Kind, Link, MARK_BYTES, Position, encode_mark},
     recover::{Contents, SegmentFiles},
+    scars::tail,
     store::Shared,
 };
 use bytes::Bytes;
@@ -368,12 +369,21 @@ impl<E: Storage + Clock> Writer<E> {
     }
 
     async fn settle_from(&mut self, first: u32) -> Result<(), DiskError> {
-        let (is_marked, is_whole, extensions) = {
-            let index = self.shared.index.lock();
-            (index.is_marked_whole, index.is_whole(), index.extensions)
+        let (is_marked, is_whole, extensions, scars) = {
+            let mut index = self.shared.index.lock();
+            if let Some(retired) = self.bounds.get().first.checked_sub(1) {
+                index.scars.remove(0..tail(retired, 0).end);
+            }
+            (index.is_marked_whole, index.is_whole(), index.extensions, index.scars.clone())
         };
         if is_marked {
             self.open.mark(true).await?;
+        }
+        // Until the store is whole, a scar could hide the only sign of a loss.
+        if is_whole && scars != self.bounds.scars.get() {
+            // What replaced the records in it must outlast a power cut too.
+            self.open.sync().await?;
+            self.bounds.scars.set(&self.files, &scars).await?;
         }
         let end = self.open.number + u32::from(self.open.synced > FIRST_OFFSET);
         self.bounds.set(&self.files, Bounds { first, end, is_whole, extensions }).await

@@ -6,6 +6,7 @@ use crate::{
     index::{Origins, Suspicion},
     record::{HEADER_BYTES, Position},
     recover::{Contents, RecoveredRecord, SegmentFiles, open_index},
+    scars::tail,
 };
 use bytes::Bytes;
 use commonware_runtime::{Clock, Error as DiskError, Storage};
@@ -123,6 +124,14 @@ impl<E: Storage + Clock> Writer<E> {
         number: u32,
         offsets: Range<u32>,
     ) -> Result<bool, DiskError> {
+        let is_empty = self.move_out(number, offsets.clone()).await?;
+        if is_empty && offsets.end == u32::MAX {
+            self.shared.index.lock().note_scars([tail(number, offsets.start)].into());
+        }
+        Ok(is_empty)
+    }
+
+    async fn move_out(&mut self, number: u32, offsets: Range<u32>) -> Result<bool, DiskError> {
         let mut live = self.shared.index.lock().live_in(number);
         live.retain(|found| offsets.contains(&found.at.offset));
         if live.is_empty() && number != self.open.number {

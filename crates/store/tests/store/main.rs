@@ -11,4 +11,5 @@ mod outages;
 mod pairs;
 mod register;
 mod rescue;
+mod scars;
 mod starts;
