@@ -162,7 +162,7 @@ def retires(net: Net) -> bool:
     return held and left == {"data-"} and set(tips) == {200}
 
 
-@case("long", open_bug=2075)
+@case("long")
 def stored_behind_an_old_silence(net: Net) -> bool:
     """A new disk takes up a block of epoch 2 while epoch 1, which never had its chain, is off (bug 2075)."""
     begin(net, 86400)

@@ -122,6 +122,18 @@ impl Client {
         Ok(self.serving_earlier())
     }
 
+    /// A client that asks no epoch before `oldest`, among those that this one has reached. It is for a
+    /// caller who knows that they cannot have its blocks, and so need not wait while they are silent.
+    pub fn down_to(&self, oldest: u32) -> Self {
+        let other = self.apart();
+        *other.0.earlier.lock() = match self.0.earlier.lock().clone() {
+            _ if self.validator_set().epoch() <= oldest => Earlier::Retired,
+            Earlier::Serving(earlier) => Earlier::Serving(earlier.down_to(oldest)),
+            unasked_or_retired => unasked_or_retired,
+        };
+        other
+    }
+
     fn serving_earlier(&self) -> Option<Self> {
         if let Earlier::Serving(it) = &*self.0.earlier.lock() { Some(it.clone()) } else { None }
     }

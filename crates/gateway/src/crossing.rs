@@ -27,7 +27,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -44,6 +44,8 @@ pub(super) struct Epoch {
     pub twins: watch::Sender<Twins>,
     /// From twins that are not queued yet to the ids under which an earlier epoch holds them.
     pub originals: parking_lot::Mutex<BTreeMap<BlockId, BlockId>>,
+    /// The oldest epoch that has listed its blocks at the start. None before it was needed.
+    pub oldest_listed: AtomicU32,
     /// Whether the chain has arrived in a later epoch, so that this one can answer no post.
     pub is_over: AtomicBool,
     next: watch::Sender<Option<Arc<Gateway>>>,
@@ -61,6 +63,7 @@ impl Epoch {
             folder: folder.into(),
             twins: watch::Sender::new(twins),
             originals: Default::default(),
+            oldest_listed: 1.into(),
             is_over: false.into(),
             next: watch::Sender::default(),
         })

@@ -7,7 +7,7 @@
 //! mailbox, since its child's run can tell no difference.
 
 use crate::{Gateway, Ledger, crossing::Twins};
-use lattice_client::{Draft, blocking, describes};
+use lattice_client::{Client, Draft, blocking, describes};
 use lattice_http::{Problem, wire::Stage};
 use lattice_protocol::{BlockId, Digest, Header, SignedHeader, Tip};
 use std::{
@@ -82,7 +82,7 @@ impl Gateway {
     async fn graft(self: &Arc<Self>, block: &Header, parent: Tip) -> Result<(), Problem> {
         let (id, own) = (block.id(), block.clone());
         if !starts_after(block, &self.header_of(parent).await?)
-            || self.is_twin_of(block.parent, parent).await? == Some(false)
+            || self.is_twin_of(&self.client, block.parent, parent).await? == Some(false)
         {
             self.change(|ledger| ledger.loose.remove(&id));
             return Ok(());
@@ -117,13 +117,14 @@ impl Gateway {
     /// has ended there with its descendants, and its team may have sent their contents again.
     pub(super) async fn is_twin_of(
         &self,
+        client: &Client,
         old: BlockId,
         twin: Tip,
     ) -> Result<Option<bool>, Problem> {
         if self.twin_of(old) == twin.id {
             return Ok(Some(true));
         }
-        let Some(old) = if_known(self.client.block(old).await)? else { return Ok(None) };
+        let Some(old) = if_known(client.block(old).await)? else { return Ok(None) };
         if old.stage >= Stage::Included {
             return Ok(Some(false));
         }

@@ -12,7 +12,7 @@ use lattice_client::{
     wire::{ChainInfo, Stage},
 };
 use lattice_protocol::{Digest, Header, SignedHeader, Tip, ValidatorSet};
-use std::{convert::Infallible, future::pending, time::Duration};
+use std::{convert::Infallible, future::pending, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const LIST_TIME: Duration = Duration::from_secs(10);
@@ -84,6 +84,7 @@ impl Gateway {
                 "an earlier epoch lists no blocks; post again any that this disk has lost"
             );
         }
+        self.epoch.oldest_listed.store(epoch.validator_set().epoch(), Relaxed);
         let is_lacking = |id| self.ledger.borrow().status(id).is_none();
         all.into_iter().map(|it| it.body).filter(|it| is_lacking(self.twin_of(it.id()))).collect()
     }
@@ -118,14 +119,16 @@ impl Gateway {
 
     /// Its bundle, if it is stored and belongs on `parent`.
     async fn fetch_earlier(&self, old: &Header, parent: Tip) -> Result<Option<Bytes>, Problem> {
+        // An epoch whose lists were not needed may be silent, and has no part in this.
+        let client = self.client.down_to(self.epoch.oldest_listed.load(Relaxed));
         // One that was included has ended there, and its team may have sent its contents again.
-        let status = if_known(self.client.block(old.id()).await)?;
+        let status = if_known(client.block(old.id()).await)?;
         if status.is_none_or(|it| it.stage >= Stage::Included)
-            || self.is_twin_of(old.parent, parent).await? != Some(true)
+            || self.is_twin_of(&client, old.parent, parent).await? != Some(true)
         {
             return Ok(None);
         }
-        if_known(self.client.bundle(old.id()).await)
+        if_known(client.bundle(old.id()).await)
     }
 
     /// A post that repeats such a block ends the wait for it.
