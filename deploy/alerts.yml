@@ -1,5 +1,6 @@
 # Prometheus alert rules for validators that are scraped as the job `lattice`, and gateways as
-# `lattice-gateway`. docs/operating.md says what to do when something fails.
+# `lattice-gateway`. That job needs the gateway's token, so give it `scheme: https` unless it stays on
+# one machine. docs/operating.md says what to do when something fails.
 groups:
   - name: lattice
     rules:

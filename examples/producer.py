@@ -5,10 +5,12 @@
     python3 examples/producer.py GATEWAY_URL notes 3
 
 It hands in blocks without waiting for their parents, then prints each one's finality proof on a
-line, for `lattice verify`. It sends LATTICE_GATEWAY_TOKEN, if that is set.
+line, for `lattice verify`. It sends LATTICE_GATEWAY_TOKEN, if that is set. That goes to another
+machine only by https://, unless LATTICE_PLAIN_HTTP is `true`.
 """
 
 import http.client
+import ipaddress
 import json
 import os
 import sys
@@ -18,9 +20,25 @@ import urllib.parse
 import urllib.request
 
 
+def is_loopback(host):
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 class Gateway:
     def __init__(self, url):
-        self.url = url.rstrip("/")
+        self.url, self.token = url.rstrip("/"), os.environ.get("LATTICE_GATEWAY_TOKEN")
+        parts = urllib.parse.urlsplit(url)
+        is_local = is_loopback(parts.hostname)
+        if self.token and parts.scheme != "https" and not is_local and os.environ.get("LATTICE_PLAIN_HTTP") != "true":
+            sys.exit(
+                f"the token would go to {url} in plain text. "
+                "Use https://, or set LATTICE_PLAIN_HTTP=true if nobody else can read that network"
+            )
+        # A proxy from the environment would take a request for this machine across the network.
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({} if is_local else None))
         self.operations = {
             operation["operationId"]: (method.upper(), path, operation.get("parameters", []))
             for path, methods in self.send("GET", "/openapi.json")["paths"].items()
@@ -36,12 +54,12 @@ class Gateway:
     def send(self, method, path, body=None):
         """Tries until there is an answer. Every request that this program makes may be repeated."""
         headers = {"Content-Type": "application/octet-stream"}
-        if token := os.environ.get("LATTICE_GATEWAY_TOKEN"):
-            headers["Authorization"] = f"Bearer {token}"
         while True:
             try:
                 request = urllib.request.Request(self.url + path, body, headers, method=method)
-                with urllib.request.urlopen(request, timeout=90) as answer:
+                if self.token:
+                    request.add_unredirected_header("Authorization", f"Bearer {self.token}")
+                with self.opener.open(request, timeout=90) as answer:
                     return json.load(answer)
             except urllib.error.HTTPError as error:
                 if "Retry-After" not in error.headers:

@@ -2,16 +2,15 @@
 
 mod mail;
 mod news;
+mod path;
 
 pub use mail::{Inbox, Peer};
 pub use news::News;
 
-use std::{fs, io, path::Path, time::Duration};
+use std::time::Duration;
 
 use lattice_protocol::BlockId;
-use reqwest::{
-    Certificate, Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER,
-};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, header::RETRY_AFTER};
 use serde::Deserialize;
 
 use crate::{Error, Receipt};
@@ -26,6 +25,7 @@ pub struct Gateway {
     url: String,
     chain: String,
     token: Option<String>,
+    allows_plain_http: bool,
 }
 
 /// The chain's newest final block.
@@ -57,27 +57,6 @@ pub struct Status {
 }
 
 impl Gateway {
-    /// The token is needed only if the gateway demands one.
-    pub fn new(url: &str, chain: &str, token: Option<String>) -> Self {
-        let url = url.trim_end_matches('/').into();
-        Self { http: Client::new(), url, chain: chain.into(), token }
-    }
-
-    /// Believes the authorities in this PEM file beside the system's.
-    ///
-    /// # Errors
-    /// If the file cannot be read, or has no certificate.
-    pub fn trusting(self, path: &Path) -> Result<Self, Error> {
-        let read = || {
-            let all =
-                Certificate::from_pem_bundle(&fs::read(path)?).ok().filter(|it| !it.is_empty());
-            let all = all.ok_or_else(|| io::Error::other("expected certificates in PEM"))?;
-            Client::builder().tls_certs_merge(all).build().map_err(io::Error::other)
-        };
-        let http = read().map_err(|cause| Error::File { path: path.into(), cause })?;
-        Ok(Self { http, ..self })
-    }
-
     /// The chain's newest final block.
     ///
     /// # Errors
@@ -119,7 +98,7 @@ impl Gateway {
         let path = format!("chains/{chain}/blocks?wait=final&parent={parent}&head={head}");
         for _ in 0..TRIES {
             let post = || self.request(Method::POST, &path).body(bundle.clone());
-            let status: Status = send(post).await?.json().await?;
+            let status: Status = self.send(post).await?.json().await?;
             if status.stage == "final" {
                 return Ok(status);
             }
@@ -129,7 +108,12 @@ impl Gateway {
     }
 
     async fn get(&self, path: &str) -> Result<Response, Error> {
-        send(|| self.request(Method::GET, path)).await
+        self.send(|| self.request(Method::GET, path)).await
+    }
+
+    async fn send(&self, request: impl Fn() -> RequestBuilder) -> Result<Response, Error> {
+        self.vet_path()?;
+        send(request).await
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -44,6 +44,11 @@ pub enum Error {
     /// The gateway could not be reached, or its answer made no sense.
     #[error("no usable answer from the gateway")]
     Http(#[from] reqwest::Error),
+    /// Nothing was sent, since others could have read the token.
+    #[error(
+        "the token would go to {0} in plain text. Use https://, or give --plain-http if nobody else can read that network"
+    )]
+    PlainText(String),
     /// The gateway said no.
     #[error("the gateway answered {0}")]
     Gateway(String),

@@ -10,7 +10,7 @@ use std::{
 };
 use tokio::net::TcpListener;
 
-/// Serve a chain's team: take bundles over plain HTTP, sign them, and see them to finality
+/// Serve a chain's team: take bundles over HTTP, sign them, and see them to finality
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's genesis file
@@ -31,11 +31,17 @@ pub struct Args {
     // a new follower, before the first block is a day old. See `journal/decisions/gateway/history-and-archives.md`.
     #[arg(long, value_name = "DIR")]
     archive: Option<PathBuf>,
-    /// Any address but loopback needs a token
+    /// Any address but loopback needs a token, and HTTPS or --plain-http
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
     listen: SocketAddr,
     #[command(flatten)]
     tls: crate::tls::Options,
+    /// Listen beyond loopback without HTTPS, although whoever is on the path can then read the token
+    // It spares a certificate. It is off because whoever reads the token can have blocks signed. Turn
+    // it on where the path is private or encrypted already, as in a container behind a proxy. See
+    // `journal/decisions/network/tokens-in-plain-text.md`.
+    #[arg(long, env = "LATTICE_PLAIN_HTTP")]
+    plain_http: bool,
     /// Holds the bearer token that requests must carry. LATTICE_GATEWAY_TOKEN may hold it instead.
     /// By default it is `token` in the data directory, which the first start makes
     #[arg(long, value_name = "FILE")]
@@ -106,6 +112,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
     let token = token(&args)?;
     let tls = args.tls.files()?.map(TlsFiles::watch).transpose()?;
+    // Without a token, nothing makes such an address acceptable, and `serve` says so.
+    ensure!(
+        token.is_none() || tls.is_some() || args.listen.ip().is_loopback() || args.plain_http,
+        "{} is not loopback, so the token would cross the network in plain text. Give \
+         --tls-certificate and --tls-key, or --plain-http if nobody else can read that network",
+        args.listen
+    );
     let config = lattice_gateway::Config {
         validator_set,
         chain: args.chain,

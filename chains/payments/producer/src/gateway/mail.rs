@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reqwest::Method;
 use serde::Deserialize;
 
-use super::{Gateway, Tip, send};
+use super::{Gateway, Tip};
 use crate::Error;
 use crate::rules::{Arrival, Bundle};
 
@@ -96,7 +96,8 @@ impl Gateway {
             Vec::from_iter(counts.iter().map(|(from, count)| format!("{from}:{count}"))).join(",");
         let time = abroad.time_ms.map(|ms| format!("&time_ms={ms}")).unwrap_or_default();
         let path = format!("chains/{}/prepare?parent={}&take={take}{time}", self.chain, parent.id);
-        Ok(send(|| self.request(Method::POST, &path).body(body.clone()))
+        Ok(self
+            .send(|| self.request(Method::POST, &path).body(body.clone()))
             .await?
             .bytes()
             .await?
