@@ -6,10 +6,14 @@
 
 **The cause.** The list of what an archive has went by names alone.
 
-**The fix.** `gateway/src/archive/mend.rs` reads every block at each start, and an hour after each pass, newest first. What fails is fetched again.
+**The fix.** `gateway/src/archive/check.rs` reads every block at each start, and an hour after each pass, newest first. What fails is fetched again.
 
 **The test.** `damage_that_nobody_reads_is_mended_while_validators_have_the_bundle`, in `gateway/tests/gateway/archives.rs`.
 
 **What it cost.** A pass reads the whole archive, and works for a tenth of its time.
 
-**Its limits.** In an archive so large that a pass takes a day, a new block can expire before its first check. Read errors were [bug 1545](bug-1545-a-bad-sector-in-an-archive.md).
+**A huge archive.** Where a pass takes a day, a new block could expire before its first check. Only the last check before that expiry can prevent a loss. So `archive/check.rs` also reads each block when it is 12 and 22 hours old, by the time in its proof.
+A separate hourly pass over the newest day was not built: it would read each block 24 times, and at a tenth of a core a busy chain's day alone outlasts the day.
+It costs two more reads and checks of each block, whatever the archive's size, and about 70 lines. A start repeats at most two hours of each. The case `damage_between_passes` failed before.
+
+**Its limits.** In a huge archive, damage in a block's last two hours is found only after validators have dropped the bundle, like any later damage. That takes a second archive. Read errors were [bug 1545](bug-1545-a-bad-sector-in-an-archive.md).

@@ -159,7 +159,7 @@ def bundle_of_an_unfinished_restore(net: Net) -> bool:
     return bool(bank.call(f"/v1/blocks/{block['id']}/bundle").status == 503)
 
 
-@case("long", open_bug=2074)
+@case("long")
 def status_behind_a_damaged_proof(net: Net) -> bool:
     """Nor is a block whose proof is damaged there, and which its child's proof implies (bug 2074)."""
     begin(net, 10)

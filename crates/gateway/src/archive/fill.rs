@@ -65,12 +65,15 @@ impl<'a> Filler<'a> {
                 sleep(PAUSE).await;
             }
         };
-        stream::iter(start..gap.end).for_each_concurrent(AT_ONCE, keep).await;
+        // Readers of the expired ones wait for their fate, which takes only the block after them.
+        let rest = if gap.start < start { gap.end.min(start + 1) } else { start };
+        stream::iter(start..rest).for_each(keep).await;
         if gap.start < start && self.may_settle(gap.start..start) {
             let settle =
                 move |it: &Archive, network: &_| it.settle(network, gap.start..start).map(Some);
             _ = self.gateway.in_archive(settle).await;
         }
+        stream::iter(rest..gap.end).for_each_concurrent(AT_ONCE, keep).await;
     }
 
     /// Whether the block after these is kept, and none of them is still in the queue. There is such

@@ -1,6 +1,6 @@
-//! Finding damage before a reader does, and taking what is lacking from another archive.
+//! Taking what is lacking from another archive, and noticing when the folder is replaced.
 
-use super::{ALONE, Archive, WHOLE, fill::Filler};
+use super::{ALONE, Archive, WHOLE};
 use crate::{
     Gateway,
     disk::{DiskError, at},
@@ -8,13 +8,11 @@ use crate::{
 };
 use lattice_client::blocking;
 use lattice_protocol::{BlockId, ValidatorSet};
-use std::{convert::Infallible, ops::Range, path::Path, str::FromStr, time::Duration};
-use tokio::time::{Instant, sleep};
+use std::{convert::Infallible, path::Path, str::FromStr, time::Duration};
+use tokio::time::sleep;
 
 const RETRY: Duration = Duration::from_secs(10);
 const HOUR: Duration = Duration::from_secs(3600);
-/// A check rests so many times as long as it has worked.
-const REST: u32 = 9;
 
 impl Gateway {
     pub(crate) async fn mend_archive(&self) -> Infallible {
@@ -48,42 +46,12 @@ impl Gateway {
             let tried = self
                 .in_archive(|it, network| it.import(&it.root.join("import"), network).map(Some))
                 .await;
-            archive.is_imported.send_replace(tried.is_ok());
+            archive.is_imported.send_replace(tried == Ok(Some(true)));
             if tried.is_ok() {
                 return;
             }
             sleep(pause).await;
             pause = HOUR.min(2 * pause);
-        }
-    }
-
-    async fn keep_checking(&self, archive: &Archive) -> Infallible {
-        loop {
-            let done = archive.numbers.lock().done.clone();
-            for range in done.into_iter().rev() {
-                self.check_archive(archive, range).await;
-            }
-            sleep(HOUR).await;
-        }
-    }
-
-    /// Reading a damaged file has it fetched again. Validators have only the newest, so those come first.
-    async fn check_archive(&self, archive: &Archive, numbers: Range<u64>) {
-        let filler = Filler::new(self, archive);
-        for number in numbers.rev() {
-            let began = Instant::now();
-            let read = move |it: &Archive, network: &_| match it.by_number(network, number)? {
-                Some(kept) => it.bundle(network, kept.header.id()),
-                None => Ok(None),
-            };
-            let (is_read, work) = (self.in_archive(read).await.is_ok(), began.elapsed());
-            // An error may pass, so the block stays among those that are done.
-            if is_read || filler.keep(number).await.is_ok() {
-                archive.numbers.lock().unreadable.remove(number..number + 1);
-            } else {
-                archive.numbers.lock().unreadable.insert(number..number + 1);
-            }
-            sleep(work * REST).await;
         }
     }
 }

@@ -12,6 +12,7 @@
 //! No file changes its meaning, and each is verified when it is read.
 
 mod backup;
+mod check;
 mod fill;
 mod mend;
 mod reads;
@@ -53,7 +54,7 @@ pub(crate) struct Archive {
     pub is_imported: watch::Sender<bool>,
 }
 
-/// It decides what is fetched, and no answer.
+/// It decides what is fetched, and when a block that is not found counts as lost.
 #[derive(Default)]
 struct Numbers {
     /// Those that need not be fetched.

@@ -1,4 +1,5 @@
-//! Answers from the archive. What it lacks is left to the validators, so a gap gets their 410.
+//! Answers from the archive. What it lacks is left to the validators. A client gets their 410 only once
+//! the archive has given the block up too.
 
 use super::{ALONE, Archive, IMPLIED, Kept, WHOLE};
 use crate::{
@@ -95,9 +96,21 @@ impl Archive {
         Ok(None)
     }
 
-    fn by_id(&self, network: &ValidatorSet, id: BlockId) -> Result<Option<Kept>, DiskError> {
-        let Some((header, _)) = self.block(id)? else { return Ok(None) };
-        Ok(self.by_number(network, header.number)?.filter(|kept| kept.header == header))
+    /// A child's proof may yet show that a block here is final, until the filler has given it up.
+    fn seek(&self, network: &ValidatorSet, number: u64) -> Result<Sought<Kept>, DiskError> {
+        let is_lost = self.numbers.lock().lost.contains(&number);
+        Ok(match self.by_number(network, number)? {
+            None if !is_lost => Sought::Undecided,
+            kept => Sought::Decided(kept),
+        })
+    }
+
+    fn seek_id(&self, network: &ValidatorSet, id: BlockId) -> Result<Sought<Kept>, DiskError> {
+        let Some((header, _)) = self.block(id)? else { return Ok(Sought::Decided(None)) };
+        Ok(match self.seek(network, header.number)? {
+            Sought::Decided(Some(rival)) if rival.header != header => Sought::Decided(None),
+            sought => sought,
+        })
     }
 
     /// Its id is enough to verify it, so a damaged proof does not hide it.
@@ -120,8 +133,29 @@ impl Archive {
 /// What the archive has, if there is one.
 type Found<T> = Result<Option<T>, Problem>;
 
-/// An archive that cannot be read may have what the validators deny.
+enum Sought<T> {
+    Decided(Option<T>),
+    Undecided,
+}
+
+/// The code with which a read says that the archive may yet find what it lacks now.
+const UNDECIDED: Code = Code::NotSynced;
+
+fn unimported() -> Problem {
+    UNDECIDED.because("the archive has not read all of its `import` yet; the log says if it cannot")
+}
+
+/// For a caller that looks again when the archive is filled.
 pub(crate) async fn or_network<T>(
+    found: Found<T>,
+    network: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    let is_undecided = found.as_ref().is_err_and(|it| it.code == UNDECIDED);
+    unless_denied(if is_undecided { Ok(None) } else { found }, network).await
+}
+
+/// An archive that gives no answer may have what the validators deny.
+async fn unless_denied<T>(
     found: Found<T>,
     network: impl Future<Output = Result<T, Problem>>,
 ) -> Result<T, Problem> {
@@ -148,7 +182,7 @@ impl Gateway {
                        again, or remove `import` first to give them up";
             found = Err(Code::Unavailable.because(why));
         }
-        or_network(found, network).await
+        unless_denied(found, network).await
     }
 
     pub(super) async fn in_archive<T: Send + 'static>(
@@ -166,16 +200,22 @@ impl Gateway {
     /// Verifying takes a core, so readers take turns. One who hangs up keeps its turn until the work ends.
     async fn read_archive<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Option<T>, DiskError> + Send + 'static,
+        work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Sought<T>, DiskError> + Send + 'static,
     ) -> Found<T> {
         let Some(archive) = &self.disk.archive else { return Ok(None) };
         let turn = archive.readers.clone().acquire_owned().await;
+        let is_imported = *archive.is_imported.borrow();
         let read = move |archive: &Archive, network: &_| match (work(archive, network)?, turn).0 {
+            Sought::Decided(Some(found)) => Ok(Some(Sought::Decided(Some(found)))),
             // An empty mount point shows nothing of what the archive has.
-            None => archive.is_in_place().map(|()| None),
-            found => Ok(found),
+            lacking => archive.is_in_place().map(|()| Some(lacking)),
         };
-        self.in_archive(read).await
+        match self.in_archive(read).await? {
+            Some(Sought::Decided(Some(found))) => Ok(Some(found)),
+            _ if !is_imported => Err(unimported()),
+            Some(Sought::Undecided) => Err(UNDECIDED.because("the archive is still being filled")),
+            _ => Ok(None),
+        }
     }
 
     /// A block that the gateway carries, or has just seen final, waits for no turn.
@@ -184,7 +224,7 @@ impl Gateway {
         if is_recent(&self.ledger.borrow()) {
             return Ok(None);
         }
-        self.read_archive(move |archive, network| archive.by_id(network, id)).await
+        self.read_archive(move |archive, network| archive.seek_id(network, id)).await
     }
 
     async fn kept_by_number(&self, name: &ChainName, number: u64) -> Found<Kept> {
@@ -192,7 +232,7 @@ impl Gateway {
         if *name != self.chain || is_ahead(&self.ledger.borrow()) {
             return Ok(None);
         }
-        self.read_archive(move |archive, network| archive.by_number(network, number)).await
+        self.read_archive(move |archive, network| archive.seek(network, number)).await
     }
 
     pub(crate) async fn kept_header_of(&self, id: BlockId) -> Found<Header> {
@@ -204,14 +244,23 @@ impl Gateway {
     }
 
     pub(crate) async fn kept_proof(&self, id: BlockId) -> Found<Proof> {
-        Ok(self.kept_by_id(id).await?.and_then(|kept| kept.proof))
+        self.proof_of(self.kept_by_id(id)).await
     }
 
     pub(crate) async fn kept_proof_at(&self, name: &ChainName, number: u64) -> Found<Proof> {
-        Ok(self.kept_by_number(name, number).await?.and_then(|kept| kept.proof))
+        self.proof_of(self.kept_by_number(name, number)).await
+    }
+
+    /// An import may bring the proof of a block that only its child has proven so far.
+    async fn proof_of(&self, kept: impl Future<Output = Found<Kept>>) -> Found<Proof> {
+        let is_imported = self.disk.archive.as_ref().is_none_or(|it| *it.is_imported.borrow());
+        match kept.await? {
+            Some(Kept { proof: None, .. }) if !is_imported => Err(unimported()),
+            kept => Ok(kept.and_then(|it| it.proof)),
+        }
     }
 
     pub(crate) async fn kept_bundle(&self, id: BlockId) -> Found<Bytes> {
-        self.read_archive(move |archive, network| archive.bundle(network, id)).await
+        self.read_archive(move |it, network| it.bundle(network, id).map(Sought::Decided)).await
     }
 }
