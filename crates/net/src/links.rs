@@ -42,6 +42,11 @@ pub trait Links: Send + Sync + 'static {
     /// Whether there is a connection to `peer`. A frozen peer may still have one.
     fn connected(&self, peer: ValidatorIndex) -> bool;
 
+    /// How many peers say that they are connected to another process with this validator's key.
+    fn refusers(&self) -> usize {
+        0
+    }
+
     /// Has `peer` called at this address from now on, if these links have addresses.
     fn readdress(&self, _peer: ValidatorIndex, _address: lattice_names::Address) {}
 }

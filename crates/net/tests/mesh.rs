@@ -387,3 +387,21 @@ fn a_connection_whose_bytes_vanish_is_replaced_and_an_idle_one_is_kept() {
         assert_eq!(metric(&context, "high_mesh_connections"), 2);
     });
 }
+
+#[test]
+fn a_second_process_with_a_key_is_refused_until_the_first_has_gone() {
+    test(|context| async move {
+        let (mut networks, addresses) = networks(&context, 3).await;
+        let before = metric(&context, "mesh_connections");
+        let mut copy = mesh::start(&context, ports(1).0.remove(0), config(1, &addresses)).unwrap();
+        // It dials the higher peer, and asks the lower one to dial.
+        until(|| copy.links.refusers() == 2).await;
+        assert_eq!(metric(&context, "mesh_connections"), before);
+        assert!(networks.iter().all(|network| network.links.refusers() == 0));
+        drop(networks.remove(1));
+        until(|| copy.links.connected(2) && networks[1].links.connected(1)).await;
+        networks[1].links.send(To::One(1), Lane::Engine, message(9));
+        assert_eq!(inbox(&mut copy, Lane::Engine).recv().await, Some((2, message(9))));
+        assert_eq!(copy.links.refusers(), 1);
+    });
+}

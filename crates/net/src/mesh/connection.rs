@@ -83,6 +83,7 @@ impl<'a> Connection<'a> {
         }
         let peer = &shared.peers[usize::from(index)];
         *peer.outbox.lock() = Some(Outbox::new());
+        peer.seat.on_connected();
         shared.metrics.connections.inc();
         shared.metrics.connected.inc();
         Self {
@@ -162,6 +163,7 @@ impl<'a> Connection<'a> {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }
             (self.has_heard, self.heard_at) = (true, Instant::now());
+            self.peer.seat.on_heard();
             turn_bytes += fresh.filled().len();
             self.shared.metrics.received_bytes.inc_by(fresh.filled().len() as u64);
             self.take_bytes(fresh.filled_mut())?;
@@ -196,12 +198,7 @@ impl<'a> Connection<'a> {
     fn take_record(&mut self, record: &mut [u8]) -> Result<(), Violation> {
         let mut frames = self.receiving.open(record)?;
         if frames.is_empty() {
-            // Everything else is paced by credit.
-            self.probes_heard = self.probes_heard.saturating_add(1);
-            let due = SHORTEST_PAUSE * self.probes_heard.saturating_sub(SPARE_PROBES);
-            if due > 2 * self.since.elapsed() {
-                return Err(Violation("too many probes"));
-            }
+            self.count_probe()?;
             self.owes_probe |= self.index < self.shared.me;
         }
         while !frames.is_empty() {
@@ -212,12 +209,26 @@ impl<'a> Connection<'a> {
                 Frame::Ping => self.warmth.on_ping(self.heard_at)?,
                 Frame::Pong => self.warmth.on_pong(self.heard_at)?,
                 Frame::Padding(_) => self.warmth.on_padding()?,
+                Frame::Knock if self.index < self.shared.me => {
+                    return Err(Violation("a dialer knocks"));
+                }
+                Frame::Knock => {
+                    self.count_probe()?;
+                    self.probe();
+                }
                 Frame::Grant { lane, credit } => {
                     self.outbox(|outbox| outbox.grant(lane, credit))?
                 }
             }
         }
         Ok(())
+    }
+
+    /// Everything else is paced by credit.
+    fn count_probe(&mut self) -> Result<(), Violation> {
+        self.probes_heard = self.probes_heard.saturating_add(1);
+        let due = SHORTEST_PAUSE * self.probes_heard.saturating_sub(SPARE_PROBES);
+        if due > 2 * self.since.elapsed() { Err(Violation("too many probes")) } else { Ok(()) }
     }
 
     /// Moves messages to the inbox, until there are no more or it has to wait in line.
@@ -274,6 +285,9 @@ impl<'a> Connection<'a> {
             self.sending.seal(record);
             return true;
         }
+        if self.peer.seat.take_knock() {
+            Frame::Knock.write(record);
+        }
         for (lane, intake) in Lane::ALL.into_iter().zip(&mut self.intakes) {
             if let Some(credit) = intake.take_grant() {
                 Frame::Grant { lane, credit }.write(record);
@@ -315,6 +329,7 @@ impl<'a> Connection<'a> {
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
         *self.peer.outbox.lock() = None;
+        self.peer.seat.on_left();
         self.shared.metrics.connected.dec();
     }
 }

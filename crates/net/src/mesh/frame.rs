@@ -14,6 +14,7 @@ const GRANT: u8 = 0x80;
 const PING: u8 = 0x40;
 const PONG: u8 = 0x41;
 const PADDING: u8 = 0x42;
+const KNOCK: u8 = 0x43;
 
 /// A peer broke the protocol, or something between us changed its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +57,8 @@ pub enum Frame<'a> {
     Ping,
     Pong,
     Padding(&'a [u8]),
+    /// The end that was called asks the dialer for a probe.
+    Knock,
 }
 
 impl<'a> Frame<'a> {
@@ -65,6 +68,7 @@ impl<'a> Frame<'a> {
             Self::Grant { lane, credit } => (lane as u8 | GRANT, credit as u32, &[][..]),
             Self::Ping => (PING, 0, &[][..]),
             Self::Pong => (PONG, 0, &[][..]),
+            Self::Knock => (KNOCK, 0, &[][..]),
             Self::Padding(bytes) => (PADDING, 0, bytes),
         };
         out.put_u8(tag);
@@ -84,6 +88,7 @@ impl<'a> Frame<'a> {
             PADDING => Ok(Self::Padding(bytes)),
             PING if bytes.is_empty() => Ok(Self::Ping),
             PONG if bytes.is_empty() => Ok(Self::Pong),
+            KNOCK if bytes.is_empty() => Ok(Self::Knock),
             _ if tag & GRANT == 0 => Ok(Self::Piece { lane: lane?, total: number as usize, bytes }),
             _ if bytes.is_empty() => Ok(Self::Grant { lane: lane?, credit: number.into() }),
             _ => Err(malformed),

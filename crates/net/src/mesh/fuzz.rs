@@ -228,6 +228,7 @@ impl Scene {
         let liar = Shared {
             transport: crate::sockets::direct(),
             me: LIAR,
+            boot: 0,
             namespace,
             identity: key(LIAR),
             peers: members.into_iter().map(|(key, address)| Peer::new(key, address)).collect(),

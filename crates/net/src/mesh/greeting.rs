@@ -21,40 +21,56 @@ use std::{
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// A greeting starts with this. The last byte is the version, as a digit.
 const MAGIC: [u8; 4] = [b'L', b'R', b'M', b'0' + MESH.version];
-const CLAIM_BYTES: usize = MAGIC.len() + size_of::<ValidatorIndex>() + size_of::<u64>();
+const CLAIM_BYTES: usize = MAGIC.len() + size_of::<ValidatorIndex>() + 2 * size_of::<u64>();
 pub const BYTES: usize = CLAIM_BYTES + blake3::OUT_LEN;
+pub const REFUSAL_BYTES: usize = blake3::OUT_LEN;
 
 /// A greeting whose MAC holds. Whoever saw it on its way can send it again.
 pub struct Greeting {
     pub from: ValidatorIndex,
     /// The caller's clock. It is compared only with the same caller's earlier greetings.
     pub sent_us: u64,
+    /// The caller's process.
+    pub boot: u64,
+    pub bytes: [u8; BYTES],
 }
 
 pub fn write(shared: &Shared, to: ValidatorIndex) -> io::Result<Vec<u8>> {
     let sent_us = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-    let claim = [&MAGIC[..], &shared.me.to_le_bytes(), &sent_us.to_le_bytes()].concat();
+    let claim =
+        [&MAGIC[..], &shared.me.to_le_bytes(), &sent_us.to_le_bytes(), &shared.boot.to_le_bytes()]
+            .concat();
     Ok([&claim[..], mac(shared, to, &claim)?.as_bytes()].concat())
 }
 
 pub fn check(shared: &Shared, bytes: &[u8; BYTES]) -> io::Result<Greeting> {
     let (claim, shown) = bytes.split_at(CLAIM_BYTES);
-    let (from, sent_us) = parse(claim)?;
+    let (from, [sent_us, boot]) = parse(claim)?;
     // A `blake3::Hash` is compared in constant time.
     if from == shared.me || mac(shared, from, claim)? != *shown {
         return Err(io::Error::other("not a validator of this network"));
     }
-    Ok(Greeting { from, sent_us })
+    Ok(Greeting { from, sent_us, boot, bytes: *bytes })
 }
 
-fn parse(claim: &[u8]) -> io::Result<(ValidatorIndex, u64)> {
-    let Some([version, low, high, sent_us @ ..]) = claim.strip_prefix(&MAGIC[..3]) else {
+/// The answer to a greeting whose place is taken. It covers the whole greeting, so it answers no other.
+pub fn refusal(
+    shared: &Shared,
+    other: ValidatorIndex,
+    greeting: &[u8],
+) -> io::Result<[u8; REFUSAL_BYTES]> {
+    Ok(mac(shared, other, greeting)?.into())
+}
+
+fn parse(claim: &[u8]) -> io::Result<(ValidatorIndex, [u64; 2])> {
+    let Some([version, low, high, numbers @ ..]) = claim.strip_prefix(&MAGIC[..3]) else {
         return Err(io::Error::other("not a validator"));
     };
     let from = ValidatorIndex::from_le_bytes([*low, *high]);
     let known = MESH.check(version.wrapping_sub(b'0'));
     known.inspect_err(|unknown| warn(from, unknown)).map_err(io::Error::other)?;
-    Ok((from, u64::from_le_bytes(sent_us.try_into().map_err(io::Error::other)?)))
+    let numbers: [[u8; 8]; 2] = numbers.as_chunks().0.try_into().map_err(io::Error::other)?;
+    Ok((from, numbers.map(u64::from_le_bytes)))
 }
 
 fn warn(from: ValidatorIndex, unknown: &UnknownVersion) {
@@ -87,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_greeting_of_another_version_is_refused_as_such() {
-        assert_eq!(parse(&[&MAGIC[..], &[7], &[0; 9]].concat()).unwrap().0, 7);
+        assert_eq!(parse(&[&MAGIC[..], &[7], &[0; 17]].concat()).unwrap().0, 7);
         let error = parse(b"LRM9\0\0").unwrap_err();
         assert!(error.to_string().contains("format version 9"), "{error}");
     }

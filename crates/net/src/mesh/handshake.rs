@@ -4,7 +4,12 @@
 //! connects, so that the two never race. The higher one only sends a *reconnect request*, to ask
 //! for a connection.
 
-use super::{Shared, cipher::Cipher, greeting};
+use super::{
+    Shared,
+    cipher::Cipher,
+    greeting::{self, Greeting},
+    rivals,
+};
 use commonware_codec::{DecodeExt, Encode, FixedSize};
 use commonware_cryptography::{
     ed25519,
@@ -15,7 +20,7 @@ use lattice_protocol::ValidatorIndex;
 use rand::RngExt;
 use std::{io, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 
@@ -35,8 +40,12 @@ pub async fn dial(
     mut stream: TcpStream,
 ) -> io::Result<Session> {
     let (state, syn) = sake::dial_start(rand::rng(), context(shared, to)?);
-    stream.write_all(&[&greeting::write(shared, to)?[..], &syn.encode()].concat()).await?;
-    let answer: SynAck<ed25519::Signature> = read(&mut stream).await?;
+    let greeting = greeting::write(shared, to)?;
+    stream.write_all(&[&greeting[..], &syn.encode()].concat()).await?;
+    let mut start = [0; greeting::REFUSAL_BYTES];
+    stream.read_exact(&mut start).await?;
+    rivals::heed(shared, to, &greeting, &start)?;
+    let answer: SynAck<ed25519::Signature> = read(&mut start.chain(&mut stream)).await?;
     let (ack, transcript) = sake::dial_end(state, answer).map_err(io::Error::other)?;
     stream.write_all(&ack.encode()).await?;
     let [sending, receiving] = ciphers(&transcript);
@@ -45,15 +54,17 @@ pub async fn dial(
 
 pub async fn answer(
     shared: &Shared,
-    from: ValidatorIndex,
+    (greeting, is_fresh): (&Greeting, bool),
     mut stream: TcpStream,
 ) -> io::Result<Session> {
-    let syn: Syn<ed25519::Signature> = read(&mut stream).await?;
+    let (from, syn): (_, Syn<ed25519::Signature>) = (greeting.from, read(&mut stream).await?);
+    rivals::admit(shared, (greeting, is_fresh), &mut stream).await?;
     let started = sake::listen_start(rand::rng(), context(shared, from)?, syn);
     let (state, answer) = started.map_err(io::Error::other)?;
     stream.write_all(&answer.encode()).await?;
     let ack: Ack = read(&mut stream).await?;
     let transcript = sake::listen_end(state, ack).map_err(io::Error::other)?;
+    shared.peers[usize::from(from)].seat.on_dialed_by(greeting.boot);
     let [receiving, sending] = ciphers(&transcript);
     Ok(Session { stream, sending, receiving })
 }
@@ -75,7 +86,9 @@ fn ciphers(transcript: &Transcript) -> [Cipher; 2] {
     [&b"from dialer"[..], b"from listener"].map(|from| Cipher::new(transcript.noise(from).random()))
 }
 
-async fn read<M: DecodeExt<()> + FixedSize>(stream: &mut TcpStream) -> io::Result<M> {
+async fn read<M: DecodeExt<()> + FixedSize>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<M> {
     let mut bytes = vec![0; M::SIZE];
     stream.read_exact(&mut bytes).await?;
     M::decode(bytes::Bytes::from(bytes)).map_err(io::Error::other)

@@ -7,7 +7,7 @@
 use super::{
     Shared,
     greeting::{self, Greeting},
-    handshake,
+    handshake, rivals,
 };
 use std::{
     cmp::Reverse,
@@ -168,13 +168,14 @@ impl Listener {
         }
     }
 
-    fn greeted(&mut self, stream: TcpStream, source: IpAddr, bytes: &[u8; greeting::BYTES]) {
-        let Greeting { from, sent_us } = match greeting::check(&self.shared, bytes) {
+    fn greeted(&mut self, mut stream: TcpStream, source: IpAddr, bytes: &[u8; greeting::BYTES]) {
+        let greeting @ Greeting { from, sent_us, .. } = match greeting::check(&self.shared, bytes) {
             Ok(greeting) => greeting,
             Err(cause) => return refuse(&self.shared, &cause),
         };
         let member = &mut self.members[usize::from(from)];
-        let place = if sent_us > member.newest_us {
+        let is_fresh = sent_us > member.newest_us;
+        let place = if is_fresh {
             (member.newest_us, member.source) = (sent_us, Some(source));
             &mut member.fresh
         } else {
@@ -183,14 +184,19 @@ impl Listener {
         let shared = self.shared.clone();
         if from > shared.me {
             shared.peers[usize::from(from)].reconnected();
-            // A reset leaves no socket in TIME_WAIT at either end.
-            let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+            let task = self.handshakes.spawn(async move {
+                if rivals::admit(&shared, (&greeting, is_fresh), &mut stream).await.is_ok() {
+                    // A reset leaves no socket in TIME_WAIT at either end.
+                    let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+                }
+            });
+            place.handshake.replace(task).inspect(AbortHandle::abort);
             return;
         }
         let turn = place.next_turn();
         let task = self.handshakes.spawn(async move {
             sleep_until(turn).await;
-            let answer = Box::pin(handshake::answer(&shared, from, stream));
+            let answer = Box::pin(handshake::answer(&shared, (&greeting, is_fresh), stream));
             match timeout(handshake::TIMEOUT, answer).await.unwrap_or_else(|late| Err(late.into()))
             {
                 Ok(session) => shared.peers[usize::from(from)].arrived(session),

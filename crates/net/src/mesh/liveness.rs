@@ -14,7 +14,7 @@ use tokio::{
 const PROBE_EVERY: Duration = Duration::from_secs(30);
 /// For a peer that has asked to reconnect. Such a request can be late or replayed, so it does not
 /// end a connection by itself.
-const ANSWER_TIME: Duration = Duration::from_secs(4);
+pub const ANSWER_TIME: Duration = Duration::from_secs(4);
 
 /// `asked` tells of the peer's reconnect requests.
 pub async fn run_dialed(mut connection: Connection<'_>, asked: &Notify) {
