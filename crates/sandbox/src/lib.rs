@@ -75,6 +75,7 @@ pub struct Sandbox {
     pool: Arc<Pool>,
     compiled: Arc<Compiled>,
     health: Arc<Health>,
+    chain: Arc<str>,
 }
 
 impl Sandbox {
@@ -85,12 +86,19 @@ impl Sandbox {
             compiled: Arc::new(Compiled::new(program.clone(), health.clone())),
             pool: Arc::new(Pool::new(program)),
             health,
+            chain: Arc::default(),
         }
     }
 
     /// The sandbox of this program, if that has called [`enter`].
     pub fn own() -> Option<Self> {
         OWN.get().cloned()
+    }
+
+    /// The same sandbox, for one chain's runs. Their workers serve no other chain, even if that has the
+    /// same rules: a block that took a worker over could else forge that chain's verdicts.
+    pub fn serving(&self, chain: &str) -> Self {
+        Self { chain: chain.into(), ..self.clone() }
     }
 
     /// From now on, native code is kept in this folder too, which other sandboxes may share. Whoever

@@ -3,13 +3,12 @@
 //! The kernel kills a worker when the thread that started it ends, so that must be one that stays.
 //! Ending a worker takes a wait, which is no work for an event loop that drops a run.
 //!
-//! A worker that has run one chain's native code serves no other, so that a flaw in the compiler
-//! does not let an owner forge other chains' verdicts.
+//! A worker keeps to one chain and one program, so that a flaw in an engine does not let an owner or
+//! a producer forge other chains' verdicts.
 
 use crate::{
     os,
     process::{Piped, Process, Starter},
-    wire::Form,
     worker::{Held, Worker},
 };
 use parking_lot::Mutex;
@@ -24,10 +23,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-const IDLE_LIFE: Duration = Duration::from_secs(60);
-/// Workers with native code are one for each chain, so fewer of them wait, and not as long.
-const NATIVE_IDLE_LIFE: Duration = Duration::from_secs(8);
-const MOST_NATIVE_IDLE: usize = 8;
+const IDLE_LIFE: Duration = Duration::from_secs(8);
+const MOST_IDLE: usize = 8;
 
 /// Each with the time of its last run, the latest last.
 type Idle = Mutex<Vec<(Instant, Worker)>>;
@@ -35,7 +32,7 @@ type Idle = Mutex<Vec<(Instant, Worker)>>;
 enum Chore {
     Prepare,
     Start(Sender<io::Result<Worker>>),
-    End(Worker),
+    End(Box<Worker>),
 }
 
 pub(crate) struct Pool {
@@ -54,12 +51,10 @@ impl Pool {
         _ = self.order(Chore::Prepare);
     }
 
-    /// An idle worker that holds this program, or for a module the last that interpreted, or a new one.
-    pub fn take(&self, wanted: Held) -> io::Result<Worker> {
-        let find = |idle: &[(_, Worker)]| {
-            let shared = idle.iter().rposition(|it| wanted.1 == Form::Module && !is_native(&it.1));
-            idle.iter().rposition(|it| it.1.holds == Some(wanted)).or(shared)
-        };
+    /// An idle worker that holds this, or a new one.
+    pub fn take(&self, wanted: &Held) -> io::Result<Worker> {
+        let find =
+            |idle: &[(_, Worker)]| idle.iter().rposition(|it| it.1.holds.as_ref() == Some(wanted));
         let mut idle = self.idle.lock();
         while let Some(at) = find(&idle) {
             let (_, mut worker) = idle.remove(at);
@@ -83,14 +78,13 @@ impl Pool {
         }
         let mut idle = self.idle.lock();
         idle.push((Instant::now(), worker));
-        let mut native = (0..idle.len()).filter(|&at| is_native(&idle[at].1));
-        if let Some(oldest) = native.nth_back(MOST_NATIVE_IDLE) {
-            self.end(idle.remove(oldest).1);
+        if idle.len() > MOST_IDLE {
+            self.end(idle.remove(0).1);
         }
     }
 
     pub fn end(&self, worker: Worker) {
-        _ = self.order(Chore::End(worker));
+        _ = self.order(Chore::End(worker.into()));
     }
 
     fn order(&self, chore: Chore) -> io::Result<()> {
@@ -107,10 +101,6 @@ impl Pool {
         };
         keeper.send(chore).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
-}
-
-fn is_native(worker: &Worker) -> bool {
-    matches!(worker.holds, Some((_, Form::Native)))
 }
 
 /// A copy of the starter. While there is none, the program is loaded anew.
@@ -130,7 +120,7 @@ fn new_starter(program: &Path) -> Option<Starter> {
 fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
     let mut starter = None;
     loop {
-        match chores.recv_timeout(NATIVE_IDLE_LIFE / 4) {
+        match chores.recv_timeout(IDLE_LIFE / 4) {
             Ok(Chore::Prepare) => starter = starter.or_else(|| new_starter(program)),
             Ok(Chore::Start(reply)) => {
                 _ = reply.send(start(program, &mut starter).and_then(Worker::new))
@@ -139,9 +129,7 @@ fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        let is_old = |(since, worker): &mut (Instant, Worker)| {
-            since.elapsed() > if is_native(worker) { NATIVE_IDLE_LIFE } else { IDLE_LIFE }
-        };
+        let is_old = |(since, _): &mut (Instant, Worker)| since.elapsed() > IDLE_LIFE;
         // They end only once the lock is free again.
         let old = Vec::from_iter(idle.lock().extract_if(.., is_old));
         drop(old);

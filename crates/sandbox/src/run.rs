@@ -23,7 +23,7 @@ const SPARE_BYTES: u64 = 256 << 20;
 const MOST_ANSWER_BYTES: usize = 1 << 12;
 /// With the names and the lengths.
 const MOST_OUTBOX_BYTES: usize = MAX_SENT_BYTES + (1 << 20);
-/// Native code may need a worker of its own to be started, so a shorter run earns no compiling.
+/// A worker may have to be started for a run, so a shorter one earns no compiling.
 const SHORT_RUN: Duration = Duration::from_millis(5);
 
 /// Ordinary rules take under 1 ns for each fuel, and as long to first touch each byte of memory.
@@ -86,7 +86,7 @@ impl Run {
     fn advance(&mut self) -> Option<Result<Outcome, Fault>> {
         let before = self.cpu_time.max(SHORT_RUN);
         let ending = self.slice().unwrap_or_else(|error| Some(Err(Fault::new(error))));
-        let Sandbox { pool, compiled, health } = &self.sandbox;
+        let Sandbox { pool, compiled, health, .. } = &self.sandbox;
         if self.form == Form::Module {
             compiled.on_interpreted(&self.rules, self.cpu_time.saturating_sub(before));
         }
@@ -178,9 +178,10 @@ impl Run {
     fn begin(&mut self, form: Form, program: Bytes) -> io::Result<()> {
         self.end_worker();
         (self.earlier, self.attempt, self.form) = (self.spent(), Duration::ZERO, form);
-        let (limits, wanted) = (self.rules.limits, (self.rules.hash, form));
-        let worker = self.worker.insert(self.sandbox.pool.take(wanted)?);
-        let program = (worker.holds.replace(wanted) != Some(wanted)).then_some(program);
+        let (limits, wanted) =
+            (self.rules.limits, (self.sandbox.chain.clone(), self.rules.hash, form));
+        let worker = self.worker.insert(self.sandbox.pool.take(&wanted)?);
+        let program = worker.holds.replace(wanted).is_none().then_some(program);
         let order = borsh::to_vec(&Order::Run(RunOrder {
             limits,
             parent_head: self.parent_head,

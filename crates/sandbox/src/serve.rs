@@ -91,7 +91,6 @@ impl Server {
     fn run(&mut self, order: RunOrder) -> Result<Outcome, Fault> {
         let RunOrder { limits, parent_head, program, bundle_bytes, part, mail } = order;
         if let Some((form, bytes)) = program {
-            self.kept = None;
             self.kept = Some(self.prepare(form, &receive(bytes)?, limits)?);
         }
         let program = self.kept.as_ref().expect("the first order brings its program");

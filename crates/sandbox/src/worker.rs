@@ -15,6 +15,7 @@ use rustix::{
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -23,8 +24,8 @@ const LEAST_SHARE: u32 = 50;
 /// One whose CPU clock stands still while it is listened to for so long is given up, as if it had died.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(15);
 
-/// The hash of some rules, and the form that a worker has them in.
-pub(crate) type Held = ([u8; 32], Form);
+/// A chain, the hash of its rules, and the form that a worker has them in.
+pub(crate) type Held = (Arc<str>, [u8; 32], Form);
 
 /// Dropping it kills the process and waits for its end, before anything that it was lent is freed.
 pub(crate) struct Worker {

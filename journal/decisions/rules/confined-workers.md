@@ -31,3 +31,10 @@ A worker that answered without reading could later read whatever reused them, so
 because the C library tries some that it can do without.
 
 **A trap.** The kernel's signal on a parent's death comes when the *thread* that started the process ends. A gateway's blocking threads end when idle, so one lasting thread starts all workers.
+
+## Later: no worker serves two chains
+
+Interpreting workers were still shared, and those with native code were kept apart by the hash of the rules, not by chain.
+Anybody who can register a chain can register a victim's rules, so the chain's name is now part of the key, for both engines.
+The pool lost its two classes of idle workers. The price is one more copy of the starter for a chain that is interpreted
+and has had no run for 8 s. Registered rules are compiled ahead, and their runs paid that already.

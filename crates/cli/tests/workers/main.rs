@@ -111,7 +111,7 @@ fn copies_of_the_starter_hold_nothing_either_and_a_dead_starter_is_replaced() {
 }
 
 #[test]
-fn one_worker_serves_chain_after_chain_and_holds_nothing() {
+fn a_worker_serves_block_after_block_of_one_chain_and_holds_nothing() {
     with_a_sandbox(|sandbox| {
         let toys = [0, 1].map(interpreted_toy);
         let takes_no_bundle =
@@ -124,8 +124,10 @@ fn one_worker_serves_chain_after_chain_and_holds_nothing() {
             let mut run = sandbox.start(takes_no_bundle.clone(), [0; 32], vec![1; bytes].into());
             assert!(matches!(run.finish(), Ok(Outcome::Invalid(Invalid::Trap(_)))));
         }
-        let [worker] = own_workers()[..] else { panic!("{:?}", own_workers()) };
-        assert_holds_nothing(worker);
+        assert_eq!(own_workers().len(), 3);
+        assert_runs_the_toy(&sandbox.serving("another"), (0, &toys[0]), 100);
+        assert_eq!(own_workers().len(), 4, "two chains with the same rules share a worker");
+        own_workers().into_iter().for_each(assert_holds_nothing);
     });
 }
 
