@@ -1,5 +1,4 @@
 ;; A chain whose head is a running checksum of its bundles: four 64-bit FNV-1a lanes.
-;; A bundle that starts with 'T' traps, with 'L' loops for ever, and with 'R' recurses for ever.
 (module
   (memory (export "memory") 96)
   (global $free (mut i32) (i32.const 0))
@@ -8,14 +7,8 @@
     (global.get $free)
     (global.set $free (i32.add (global.get $free) (local.get $len))))
 
-  (func $recurse (call $recurse) (unreachable))
-
   (func (export "validate") (param $head i32) (param $bundle i32) (param $len i32) (result i32)
-    (local $i i32) (local $lane i32) (local $first i32)
-    (local.set $first (i32.load8_u (local.get $bundle)))
-    (if (i32.eq (local.get $first) (i32.const 84)) (then (unreachable)))
-    (if (i32.eq (local.get $first) (i32.const 76)) (then (loop $ever (br $ever))))
-    (if (i32.eq (local.get $first) (i32.const 82)) (then (call $recurse)))
+    (local $i i32) (local $lane i32)
     (loop $bytes
       (local.set $lane
         (i32.add (local.get $head) (i32.shl (i32.and (local.get $i) (i32.const 3)) (i32.const 3))))

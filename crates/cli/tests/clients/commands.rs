@@ -22,7 +22,7 @@ pub fn the_python_producer_gets_proofs(net: &Devnet, chain: &str) {
 }
 
 pub fn a_chain_lives_by_commands_alone(net: &Devnet, _: &str) {
-    let (rules, registrar) = (&*example("checksum.wat"), text(&net.notice["registrar"]));
+    let (rules, registrar) = (crate::devnet::FAILING, text(&net.notice["registrar"]));
     let (good, bad) = (&*net.file("good", b"good"), &*net.file("bad", b"Trap"));
     let head = checksum(ZEROS, b"good");
     let ran = net.json(&["chain", "check", rules, good]);
