@@ -81,7 +81,8 @@ def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int, 
         key = ("--show", old[i].home / "validator.key") if i in old else (f"new{i}/seed.key",)
         (net.folder / f"{i}.card").write_text(net.must("keygen", *key, *place))
     shared, genesis = net.folder / "shared", follows or next(iter(old.values())).home / "genesis.json"
-    plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *(f"{i}.card" for i in members))
+    many_leave = ["--trust-leavers"] * (len({*old} - {*members}) > len(old) // 3)
+    plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *many_leave, *(f"{i}.card" for i in members))
     net.add("successor", n=len(members))
     join, new = ["change", "join", "--folder", str(shared), "--plan", plan], {}
     for i in {*old, *members}:

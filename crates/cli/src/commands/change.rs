@@ -2,6 +2,7 @@
 
 mod endorse;
 mod fit;
+mod home;
 mod join;
 mod request;
 mod status;

@@ -27,6 +27,9 @@ pub struct Follows {
     /// This validator is no longer disabled. Give the key of one that has left and returns
     #[arg(long, value_name = "INDEX|KEY", requires = "genesis", value_parser = pardoned)]
     pardon: Vec<Pardoned>,
+    /// Let over a third leave at once. Old bundles and proofs are lost unless they keep running for two days
+    #[arg(long, requires = "genesis")]
+    trust_leavers: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,6 +68,15 @@ impl Follows {
             });
             cards.push(card);
         }
+        let stayers = cards.iter().filter(|card| old.index_of(&card.identity).is_some()).count();
+        let (size, most) = (old.thresholds().size(), old.thresholds().faulty());
+        let leavers = size.saturating_sub(stayers + replaced.len());
+        ensure!(
+            leavers <= most || self.trust_leavers,
+            "{leavers} of {size} validators would leave. The old epoch alone keeps its bundles and \
+             proofs for two more days, and loses them if more than {most} switch off. Let them leave \
+             in changes that are two days apart, or give --trust-leavers if they will keep running"
+        );
         let client = Client::new(old.clone());
         let keys = cards.iter().map(|card| card.identity);
         let unpardoned = keys.filter(|key| !self.pardon.contains(&Pardoned::Key(*key)));

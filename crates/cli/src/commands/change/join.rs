@@ -3,6 +3,7 @@
 
 use super::{
     endorse::Endorser,
+    home,
     request::{LAPSED, Request},
 };
 use crate::{
@@ -49,7 +50,7 @@ pub struct Join {
     /// How many of the new validators may be absent when the present epoch closes [default: a tenth]
     #[arg(long, value_name = "N")]
     absent: Option<u16>,
-    /// The new validator's folder [default: beside your key, named by the epoch and the plan]
+    /// The new validator's folder [default: beside your present validator's folder, or else beside your key]
     #[arg(long, value_name = "DIR")]
     home: Option<PathBuf>,
     /// Where to make the new data directory [default: HOME]
@@ -88,7 +89,7 @@ impl Join {
         let former_key = former.as_ref().map(|config| config.keys.clone());
         let key = self.key.clone().or(former_key.clone()).context("a key is needed")?;
         let (seed, passphrase) = secrets::unlock_seed(&key)?;
-        let endorsing = match former_key.filter(|former| *former != key) {
+        let endorsing = match former_key.clone().filter(|former| *former != key) {
             Some(former) => secrets::unlock_seed(&former)?.0.identity(),
             None => seed.identity(),
         };
@@ -100,7 +101,11 @@ impl Join {
         );
 
         let name = format!("epoch-{}-{:.8}", follows.epoch, self.plan.to_string());
-        let home = self.home.clone().unwrap_or_else(|| files::folder_of(&key).join(name));
+        let home = match (&self.home, &former_key) {
+            (Some(home), _) => home.clone(),
+            (None, Some(former)) => home::beside(&files::folder_of(former).canonicalize()?, &name),
+            (None, None) => files::folder_of(&key).join(name),
+        };
         let is_member = plan.index_of(&seed.identity().public()).is_some();
         ensure!(is_member || self.key.is_none(), Error::NotInPlan);
         if is_member && home.join("config.toml").exists() {
@@ -321,7 +326,8 @@ fn once_free<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
 /// Two runs would both wait for the adoption, and the later would undo what the first has founded.
 fn lock(home: &Path) -> anyhow::Result<fs::File> {
     let shown = home.display();
-    files::make_folder(home).with_context(|| format!("cannot make {shown}"))?;
+    files::make_folder(home)
+        .with_context(|| format!("cannot make {shown}; give another --home"))?;
     let folder = fs::File::open(home)?;
     let is_free = !once_free(|| Ok(folder.try_lock()?)).is_err_and(|it| is_taken(&it));
     ensure!(is_free, "another `lattice change join` is using {shown}; stop it first");

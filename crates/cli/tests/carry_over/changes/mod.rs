@@ -153,6 +153,8 @@ fn start_crashing(site: &Site, log: &str, line: &str) -> Running {
 fn expect_refusals(site: &Site) {
     let plan = |rest| format!("new ceremony plan --folder shared --follows genesis.json {rest}");
     site.refuses(&plan("0.card 1.card 2.card"), "4 to 1024 validators");
+    site.refuses(&plan("0.card 1.card 3b.card 4.card"), "2 of 4 validators would leave");
+    site.run(&plan("--trust-leavers 0.card 1.card 3b.card 4.card"));
     site.refuses(&plan("--replace 9=3b.card 0.card 1.card 2.card"), "no validator 9");
     site.refuses(&plan("--replace 3=2.card 0.card 1.card 4.card"), "must have a new key");
     site.refuses(&plan("--pardon 3 0.card 1.card 2.card 4.card"), "0 cards stand for validator 3");
