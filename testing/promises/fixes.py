@@ -186,7 +186,7 @@ def liars(net):
     net.found({i: ["corrupt-chunks", "false-dispute"] for i in (5, 6)})
     producers = load(net)
     for liar in net.v[5:]:
-        net.run("liar.py", net.host, move_api(liar), liar.port)
+        net.run("liar.py", net.host, move_api(liar), liar.port, liar.home / "validator.key")
     watch_everything(net)
     for gateway in net.gateways * 2:
         net.thread(read_closely, net, gateway)
@@ -395,7 +395,7 @@ def vouching(net):
     """A third and one give gateways an old chain: two are cut off, and a liar repeats their word. Then the quorum goes (bugs 62, 94 and 100)."""
     net.found({6: ["no-show"]}, cuttable=[0, 1])
     producers, v = load(net), net.v
-    net.run("liar.py", net.host, move_api(v[6]), v[0].port, "echo")
+    net.run("liar.py", net.host, move_api(v[6]), v[0].port, v[6].home / "validator.key", "echo")
     second = net.gateway("quick", "b")  # It learns of blocks only from validators.
     watch_everything(net), net.thread(upgrade_often, net)
 

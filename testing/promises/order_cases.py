@@ -211,7 +211,8 @@ def behind_proxies(
             connection.request(self.command, self.path, body, dict(self.headers))
             answer = connection.getresponse()
             self.send_response_only(answer.status)
-            self.send_header("Content-Type", answer.getheader("Content-Type", ""))
+            for name in ("Content-Type", "lattice-signature"):
+                self.send_header(name, answer.getheader(name, ""))
             self.end_headers()
             self.wfile.write(answer.read())
 

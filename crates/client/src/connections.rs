@@ -1,7 +1,7 @@
 //! How a network's validators are called.
 //!
-//! No proof rests on TLS. It keeps whoever is on the path from reading, and from speaking for a third
-//! of the validators where there is no proof.
+//! No answer rests on TLS, since each has a proof or a signature. It keeps whoever is on the path from
+//! reading.
 
 use crate::{
     Carrier, Error, IDLE_CONNECTIONS, IDLE_TIME,

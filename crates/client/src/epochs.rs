@@ -14,6 +14,7 @@ use lattice_protocol::{
     Arrival, Change, ChangeInfo, Digest, Genesis, PhaseInfo, ValidatorIndex, ValidatorSet, decode,
 };
 use rand::seq::SliceRandom;
+use serde::de::IgnoredAny;
 use std::{future::ready, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -31,11 +32,7 @@ const FORWARDERS: usize = 8;
 impl Client {
     /// For a caller that has asked the later epochs itself. A closed epoch gives it denials too.
     pub fn of_past(validator_set: Arc<ValidatorSet>) -> Self {
-        let (pool, epoch) = (connections::pool(&validator_set), validator_set.epoch().to_string());
-        let pool: Carrier = Arc::new(move |mut request| {
-            request.url_mut().query_pairs_mut().append_pair("epoch", &epoch);
-            pool(request)
-        });
+        let pool = connections::pool(&validator_set);
         let mut client = Self::over(validator_set, || pool.clone());
         Arc::get_mut(&mut client.0).expect("it has no clone yet").is_past = true;
         client
@@ -165,7 +162,16 @@ impl Client {
         let Some((hash, apis)) = self.polling().change(None, closed).await? else {
             return Ok(None);
         };
-        self.successor_at(hash, &apis).await.map(Some)
+        let next = self.successor_at(hash, &apis).await?;
+        // Anybody on the path could have given unsigned words, and named keys of its own.
+        if !self.validator_set().signs_words()
+            && self.handover(next.validator_set(), None).await?.is_none()
+        {
+            return Err(Code::Unavailable
+                .because("no validator has proven the closing yet")
+                .into());
+        }
+        Ok(Some(next))
     }
 
     /// The same for a caller that knows the closing.
@@ -228,22 +234,25 @@ impl Client {
     pub async fn wait_heir(&self, charter: &ValidatorSet) -> Self {
         let (apis, digest) = (charter.genesis().apis(), charter.genesis().proposal());
         let pool = connections::pool_for(&apis);
-        let ask = async |at: usize| {
-            let genesis = self.next_genesis(&pool, &apis, &apis[at], "?linked=true").await;
-            genesis.filter(|it| it.proposal() == digest)
-        };
         loop {
             sleep(SURVEY_PAUSE).await;
-            let Some(genesis) = ask(rand::random_range(0..apis.len())).await else { continue };
-            let (hash, enough) = (genesis.hash(), charter.thresholds().faulty() + 1);
-            let answers = stream::iter(0..apis.len()).map(&ask).buffer_unordered(FORWARDERS);
-            let alike = answers.filter(|it| ready(it.as_ref().map(Genesis::hash) == Some(hash)));
-            if alike.take(enough).count().await == enough
-                && let Ok(heir) = ValidatorSet::new(genesis)
+            let api = &apis[rand::random_range(0..apis.len())];
+            let genesis = self.next_genesis(&pool, &apis, api, "?linked=true").await;
+            if let Some(Ok(heir)) =
+                genesis.filter(|it| it.proposal() == digest).map(ValidatorSet::new)
+                && let heir = Self::new(heir)
+                && heir.has_seen_closing().await
             {
-                return Self::new(heir);
+                return heir;
             }
         }
+    }
+
+    /// Whether a third and one of this epoch have seen the one before it close.
+    async fn has_seen_closing(&self) -> bool {
+        let ask =
+            async |at| self.get::<IgnoredAny>(at, "/v1/change/genesis?linked=true").await.map(drop);
+        self.agreed(self.certain(), &ask).await.is_ok()
     }
 
     /// Waits for [`Self::successor`]. It asks only once some request has been answered `moved`.
@@ -263,13 +272,10 @@ impl Client {
     /// this gives the epoch that took its place. Otherwise it never ends.
     pub async fn wait_rival(&self) -> Self {
         let (own, mut pause, mut old) = (self.validator_set(), SURVEY_PAUSE, None);
-        let has_seen_closing = async |at| {
-            self.get::<serde::de::IgnoredAny>(at, "/v1/change/genesis?linked=true").await.map(drop)
-        };
         loop {
             sleep(pause).await;
             pause = LONG_SILENCE.min(pause + pause / 4);
-            if own.is_linked() || self.agreed(self.certain(), &has_seen_closing).await.is_ok() {
+            if own.is_linked() || self.has_seen_closing().await {
                 break;
             }
             let Some(old) = old.get_or_insert_with(|| self.predecessor()) else { break };

@@ -41,7 +41,7 @@ impl Client {
     ) -> Result<Vec<Proof>, Error> {
         let (hint, since) = (self.hint(Duration::ZERO), self.since());
         let path = format!("/v1/chains/{chain}/history?{hint}{since}after={after}&count={count}");
-        let HistoryPage { blocks, .. } = self.get_large(at, &path).await?;
+        let HistoryPage { blocks, .. } = self.get_large(at, &path, |_| false).await?;
         if blocks.is_empty() {
             return Err(Code::NotFinal.because("no later block is final yet").into());
         }

@@ -35,6 +35,7 @@ mod twins;
 mod vouchers;
 mod warm;
 mod watch;
+mod words;
 pub mod workers;
 
 pub use authorities::BadAuthorities;

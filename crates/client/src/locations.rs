@@ -3,9 +3,7 @@
 
 use crate::{
     Client, Error,
-    remote::{MAX_LINE_BYTES, parse, read},
     resolver::{Resolver, host_of, spelled_ip},
-    wire::NodeStatus,
 };
 use lattice_names::Reach;
 use lattice_protocol::{Genesis, Location, Signed, ValidatorIndex, ValidatorSet};
@@ -68,13 +66,7 @@ impl Client {
             return Ok(());
         }
         let api = self.api_of(at);
-        let request =
-            self.0.http.get(format!("{api}/v1/status")).timeout(self.0.config.request_time);
-        let status = async {
-            let answer = self.send(at, request).await?;
-            parse::<NodeStatus>(&read(answer, MAX_LINE_BYTES).await?)
-        };
-        match Box::pin(status).await {
+        match Box::pin(self.status(at)).await {
             Ok(_) | Err(Error::Problem(_)) => _ = self.0.locations.lock().answered.insert(api),
             Err(stranger) => return Err(Error::Unreachable(stranger.to_string())),
         }

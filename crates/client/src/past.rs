@@ -3,7 +3,9 @@
 //! A denial takes a third and one of each epoch that still serves. If each of them asked the epoch before,
 //! the requests would multiply with every epoch. So the client asks each in turn, for its own blocks alone.
 
-use crate::{Client, Code, Error, Problem, blocking, wire::BlockStatus, wire::Stage};
+use crate::{
+    Client, Code, Error, Problem, blocking, quorum_query::Care, wire::BlockStatus, wire::Stage,
+};
 use lattice_protocol::{BlockId, Digest, Genesis, Proposal, ValidatorSet};
 use std::sync::Arc;
 
@@ -98,7 +100,18 @@ impl Client {
             };
             let earlier =
                 if is_absent(no.code) && !is_first { epoch.earlier().await? } else { None };
-            let Some(earlier) = earlier else { return Err(no.into()) };
+            let Some(earlier) = earlier else {
+                let is_unsigned =
+                    self.validator_set().signs_words() && !epoch.validator_set().signs_words();
+                if is_unsigned && is_absent(no.code) && self.1 != Care::Hasty {
+                    // Some who do sign ask that epoch too, each over its own path.
+                    match read(self.hasty()).await {
+                        Err(theirs) if theirs.code().is_some_and(is_absent) => {}
+                        other => return other,
+                    }
+                }
+                return Err(no.into());
+            };
             (epoch, later) = (earlier, Some(no));
         }
     }

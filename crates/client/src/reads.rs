@@ -51,9 +51,10 @@ impl Client {
         let hint = self.hint(Duration::ZERO);
         let path = &format!("/v1/chains/{chain}/rules?{hint}number={number}&hash={hash}");
         let ask = |at| async move {
-            let rules: Rules = self.get_large(at, path).await.map_err(without_not_final)?;
+            let is_it = |rules: &Rules| rules.hash() == hash;
+            let rules = self.get_large(at, path, is_it).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
-            (rules.hash() == hash).then_some(rules).ok_or_else(other)
+            is_it(&rules).then_some(rules).ok_or_else(other)
         };
         // Copies would share our link, so callers take turns, and validators are added slowly.
         let timeout = BUNDLE_TIMEOUT + Duration::from_millis(RULES_BYTES / BUNDLE_BYTES_PER_MS);

@@ -6,13 +6,13 @@
 //!
 //! So liars can delay a proof of over 2,500 relay headers, and no other answer.
 
-use crate::{Client, Error, remote::MAX_LINE_BYTES};
+use crate::{Client, Error, remote::MAX_LINE_BYTES, words::Claim};
 use bytes::Bytes;
+use lattice_http::question::MAX_WORD_BYTES;
 use lattice_protocol::ValidatorIndex;
 use reqwest::Response;
 use tokio::sync::Semaphore;
 
-const MAX_JSON_BYTES: usize = 16 << 20;
 /// A proof with some 2,500 relay headers. Most have one.
 const LONG_PROOF_BYTES: usize = 1 << 20;
 /// Proofs are polled for all the time, so a third could else each keep a long one open.
@@ -22,7 +22,8 @@ const LONG_PROOFS: usize = 4;
 pub(crate) enum Size {
     /// A status, a header or one chain. No true one is longer than a line.
     Short,
-    /// Nearly always short, but nothing bounds its run of relay headers.
+    /// Nearly always short, but nothing bounds its run of relay headers. Its reader verifies it, so it
+    /// may come from anybody, such as a cache.
     Proof,
     /// Rules, or a list.
     Long,
@@ -41,15 +42,29 @@ impl Turns {
 }
 
 impl Client {
-    /// Whoever has a turn gives it up at its request's time limit.
+    /// The validator's word, unless it is a proof.
     pub(crate) async fn read_json(
+        &self,
+        from: ValidatorIndex,
+        size: Size,
+        response: Response,
+    ) -> Result<Bytes, Error> {
+        let (claim, body) = (Claim::of(&response), self.read_in_turn(from, size, response).await?);
+        if size != Size::Proof {
+            self.check_word(claim, &body)?;
+        }
+        Ok(body)
+    }
+
+    /// Whoever has a turn gives it up at its request's time limit.
+    pub(crate) async fn read_in_turn(
         &self,
         from: ValidatorIndex,
         size: Size,
         mut response: Response,
     ) -> Result<Bytes, Error> {
         let Turns { by_validator, long_proofs } = &self.0.turns;
-        let limit = if size == Size::Short { MAX_LINE_BYTES } else { MAX_JSON_BYTES };
+        let limit = if size == Size::Short { MAX_LINE_BYTES } else { MAX_WORD_BYTES };
         let (mut body, mut own_turn, mut shared_turn) = (Vec::new(), None, None);
         while let Some(piece) = response.chunk().await? {
             let length = body.len() + piece.len();

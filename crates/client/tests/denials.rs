@@ -1,5 +1,8 @@
 //! "Unknown" and "expired" have no proof, so a lying third must not get a client to believe them.
 
+#[path = "support/signing.rs"]
+mod signing;
+
 use axum::{
     Json, Router,
     http::Uri,
@@ -56,7 +59,8 @@ impl Network {
         let (lie, liars, requests) = (Code::Busy.into(), Mutex::default(), Mutex::default());
         let network = Arc::new(Self { validator_set, net, draft, lie, liars, requests });
         let server = network.clone();
-        tokio::spawn(serve(listener, Router::new().fallback(async move |uri| server.answer(&uri))));
+        let routes = Router::new().fallback(async move |uri| server.answer(&uri));
+        tokio::spawn(serve(listener, signing::Signing::of(&network.net).routes(routes)));
         network
     }
 

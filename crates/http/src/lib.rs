@@ -4,6 +4,7 @@
 pub mod history;
 pub mod pass;
 mod problem;
+pub mod question;
 pub mod server;
 pub mod wire;
 

@@ -55,6 +55,7 @@ mod thresholds;
 mod ticket;
 mod timeline;
 mod validator_set;
+mod word;
 
 pub use approval::{Approval, ApprovalCertificate, Approvals, LooseApprovals};
 pub use attestation::{Attestation, AttestationVote, AttestationVotes, Attested, VOTE_TICKS};
@@ -104,3 +105,4 @@ pub use ticket::{
 };
 pub use timeline::Timeline;
 pub use validator_set::ValidatorSet;
+pub use word::Word;

@@ -10,8 +10,8 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Late, Level, Serial, Signed, SigningKey, TicketCommitment, Tickets,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, Waiver,
+    BlockId, Digest, Draw, Late, Level, Serial, Signature, Signed, SigningKey, TicketCommitment,
+    Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, Waiver, Word,
 };
 use lattice_relay::{Pending, State};
 use lattice_store::{Key, SegmentStore};
@@ -56,14 +56,29 @@ fn recall(verdicts: &dyn Index, block: BlockId) -> Option<Recorded> {
     Some(Recorded { block, verdict })
 }
 
-/// Signs this validator's waiver, and nothing else.
-pub fn waiver(
+/// Signs what this validator tells clients, and nothing that counts on a relay chain.
+pub struct ApiSigner {
     validator_set: Arc<ValidatorSet>,
-    keys: &ValidatorKeys,
+    identity: SigningKey,
     validator: ValidatorIndex,
-) -> Box<dyn Fn() -> Signed<Waiver> + Send + Sync> {
-    let identity = keys.seed.identity();
-    Box::new(move || Signed::new(&validator_set, &identity, Waiver { validator }))
+}
+
+impl ApiSigner {
+    pub fn new(
+        validator_set: Arc<ValidatorSet>,
+        keys: &ValidatorKeys,
+        validator: ValidatorIndex,
+    ) -> Self {
+        Self { validator_set, identity: keys.seed.identity(), validator }
+    }
+
+    pub fn waiver(&self) -> Signed<Waiver> {
+        Signed::new(&self.validator_set, &self.identity, Waiver { validator: self.validator })
+    }
+
+    pub fn word(&self, word: &Word) -> Signature {
+        word.sign(&self.validator_set, &self.identity)
+    }
 }
 
 /// The verdicts on disk. Only jobs write here; the stages see them through [`Signer::recall`].

@@ -6,7 +6,7 @@ use crate::{
 };
 use axum::{
     Router,
-    http::{StatusCode, Uri},
+    http::{HeaderMap, StatusCode, Uri},
 };
 use serde_json::Value;
 use std::process::Command;
@@ -45,10 +45,12 @@ fn reads_only(net: &Devnet) -> (Runtime, String) {
         let proxy = format!("http://{}", listener.local_addr().unwrap());
         let api = std::mem::replace(&mut member.api, proxy);
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let pass_on = async move |uri: Uri| {
+        let pass_on = async move |uri: Uri, headers: HeaderMap| {
             let down = |_| StatusCode::BAD_GATEWAY;
-            let answer = http.get(format!("{api}{uri}")).send().await.map_err(down)?;
-            Ok::<_, StatusCode>((answer.status(), answer.bytes().await.map_err(down)?))
+            let answer =
+                http.get(format!("{api}{uri}")).headers(headers).send().await.map_err(down)?;
+            let (status, headers) = (answer.status(), answer.headers().clone());
+            Ok::<_, StatusCode>((status, headers, answer.bytes().await.map_err(down)?))
         };
         let router = Router::new().route("/{*path}", axum::routing::get(pass_on));
         runtime.spawn(lattice_http::server::serve(listener, router));

@@ -1,5 +1,8 @@
-//! The library, when one validator's API lies. A proxy in front of it tells the lies, and the
+//! The library, when one validator's API lies. A proxy in front of it signs the lies, and the
 //! client finds the proxy through a copy of the genesis, whose hash does not cover URLs.
+
+#[path = "../../../client/tests/support/signing.rs"]
+mod signing;
 
 use crate::devnet::{Devnet, FOR_EVER, checksum, text};
 use axum::{
@@ -134,15 +137,20 @@ pub fn one_liar_in_four_decides_nothing(net: &Devnet, chain: &str) {
                 }
             };
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let proxy = format!("http://{}", listener.local_addr().unwrap());
+            let proxy = format!("http://{}/0", listener.local_addr().unwrap());
             let honest = std::mem::replace(&mut producer.genesis.validators[liar].api, proxy);
             let told = Arc::new(AtomicUsize::new(0));
             let count = told.clone();
-            let routes = Router::new().fallback(async move |method, uri| {
+            let routes = Router::new().fallback(async move |method, uri: Uri| {
                 count.fetch_add(1, Ordering::Relaxed);
-                tell(lie, &honest, method, uri).await
+                tell(lie, &honest, method, uri.to_string()["/0".len()..].parse().unwrap()).await
             });
-            tokio::spawn(lattice_http::server::serve(listener, routes));
+            let data = std::path::PathBuf::from(text(&net.notice["validators"][liar]["data"]));
+            let keys =
+                lattice_node::keyfile::read(&data.with_file_name("keys.json"), None).unwrap();
+            let signing =
+                signing::Signing(producer.client().validator_set().clone(), Arc::new([keys]));
+            tokio::spawn(lattice_http::server::serve(listener, signing.routes(routes)));
 
             let draft =
                 producer.draft(tip.unwrap_or(producer.origin), &format!("{lie:?}").to_lowercase());

@@ -25,6 +25,7 @@ impl Gateway {
             Network::new(4, &listener.local_addr().unwrap().to_string());
         let (name, chain) = (info.name.clone(), Arc::new(Mutex::new(info)));
         let (shared, heights) = (chain.clone(), Arc::new(Mutex::new(1..)));
+        let signing = crate::signing::Signing::of(&net);
         let answer = async move |uri: Uri| {
             let info = shared.lock().clone();
             match Request::new(uri.path(), Body::empty()).path()[..] {
@@ -51,7 +52,10 @@ impl Gateway {
                 _ => Code::Stale.because("no").into_response(),
             }
         };
-        tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
+        tokio::spawn(lattice_http::server::serve(
+            listener,
+            signing.routes(Router::new().fallback(answer)),
+        ));
 
         let (listener, data) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir());

@@ -6,5 +6,7 @@ mod polls;
 mod queues;
 mod refusals;
 mod room;
+#[path = "../support/signing.rs"]
+mod signing;
 mod uploads;
 mod warmth;

@@ -1,12 +1,13 @@
 //! A genesis with one chain, and a client whose requests a function answers.
 
+use crate::signing::Signing;
 use axum::{
     Json,
     body::Body,
     response::{IntoResponse, Response},
 };
 use futures::{FutureExt, future::BoxFuture};
-use lattice_client::{Carrier, Client, Draft, Error, wire::ChainInfo};
+use lattice_client::{Client, Draft, wire::ChainInfo};
 use lattice_protocol::{
     Head, Params, Registration, Seed, SigningKey, Tickets, Tip, ValidatorSet, deal,
 };
@@ -16,7 +17,7 @@ use lattice_relay::{
 };
 use rand::{SeedableRng, rngs::StdRng};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(50);
 pub const PRODUCER: Seed = Seed([1; 32]);
@@ -131,19 +132,11 @@ impl Network {
         &self,
         answer: impl Fn(Request) -> BoxFuture<'static, Response> + Send + Sync + 'static,
     ) -> Client {
-        let carrier: Carrier = Arc::new(move |mut sent| {
+        Signing::of(&self.net).client(move |mut sent| {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
             let query = sent.url().query().unwrap_or_default().into();
             let is_ask = sent.url().as_str().ends_with("step=ask");
-            let response =
-                answer(Request { is_ask, query, ..Request::new(sent.url().path(), body) });
-            let limited = timeout(*sent.timeout().expect("a time limit"), response);
-            let passed_on = |response: Response| {
-                response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into()
-            };
-            let late = |_| Error::Unreachable("timed out".into());
-            limited.map(move |answer| answer.map(passed_on).map_err(late)).boxed()
-        });
-        Client::over(self.validator_set.clone(), || carrier.clone())
+            answer(Request { is_ask, query, ..Request::new(sent.url().path(), body) })
+        })
     }
 }

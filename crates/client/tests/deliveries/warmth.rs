@@ -138,7 +138,8 @@ async fn on_real_sockets_a_block_takes_the_padded_request_and_opens_no_connectio
         Json(info).into_response()
     };
     let counted = move |stream| (*count.lock() += 1, stream).1;
-    tokio::spawn(serve_over(counted, listener, Router::new().fallback(answer)));
+    let routes = crate::signing::Signing::of(&network.net).routes(Router::new().fallback(answer));
+    tokio::spawn(serve_over(counted, listener, routes));
     let client = Client::new(network.validator_set.clone());
     client.prepare(&chain(0), BUNDLE_BYTES).await.unwrap();
     let is_warm = |seen: &&Seen| seen.padding > BUNDLE_BYTES + 2;

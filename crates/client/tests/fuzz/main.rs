@@ -5,6 +5,8 @@ mod answers;
 mod delays;
 mod mutate;
 mod requests;
+#[path = "../support/signing.rs"]
+mod signing;
 mod validators;
 
 use rand::{SeedableRng, rngs::StdRng};

@@ -1,5 +1,6 @@
 //! Reads that reach an earlier epoch. Its client makes its own connections, so these use sockets.
 
+use crate::signing::Signing;
 use axum::{
     Json, Router,
     http::Uri,
@@ -13,13 +14,19 @@ use lattice_protocol::{Digest, Header, PlaceWitness, StageProof, ValidatorSet};
 use lattice_relay::testing::{Net, chain};
 use std::{future::ready, sync::Arc};
 
-/// Gives the URL at which `answer` gets each path and query.
-async fn serve(answer: impl Fn(&str, &str) -> Response + Send + Sync + 'static) -> String {
+/// Gives the URLs of four validators at which `answer` gets each path and query.
+async fn serve(
+    signing: Signing,
+    answer: impl Fn(&str, &str) -> Response + Send + Sync + 'static,
+) -> Vec<String> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (url, answer) = (format!("http://{}", listener.local_addr().unwrap()), Arc::new(answer));
     let handler = move |uri: Uri| ready(answer(uri.path(), uri.query().unwrap_or_default()));
-    tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(handler)));
-    url
+    tokio::spawn(lattice_http::server::serve(
+        listener,
+        signing.routes(Router::new().fallback(handler)),
+    ));
+    (0..4).map(|at| format!("{url}/{at}")).collect()
 }
 
 /// Bug 1640.
@@ -42,19 +49,20 @@ async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
         ([truth.header.clone(), fresh], new.validator_set.genesis().clone());
     let [orphan, fresh] = headers.clone().map(|it| it.id());
 
-    let earlier = serve(move |path, _| match path.contains(&orphan.to_string()) {
-        true => Json(&truth).into_response(),
-        false => Code::UnknownBlock.because("no").into_response(),
-    });
-    let later = serve(move |path, query| {
+    let earlier =
+        serve(Signing::of(&old), move |path, _| match path.contains(&orphan.to_string()) {
+            true => Json(&truth).into_response(),
+            false => Code::UnknownBlock.because("no").into_response(),
+        });
+    let later = serve(Signing::of(&new), move |path, query| {
         match headers.iter().find(|it| path.contains(&it.id().to_string())) {
             Some(header) => Json(new.stage_proof_for(query, header, None)).into_response(),
             None => Json(Digest::ZERO).into_response(),
         }
     });
     let (earlier, later) = (earlier.await, later.await);
-    genesis.follows.as_mut().unwrap().predecessor_apis = vec![earlier; 4];
-    genesis.validators.iter_mut().for_each(|it| it.api.clone_from(&later));
+    genesis.follows.as_mut().unwrap().predecessor_apis = earlier;
+    genesis.validators.iter_mut().zip(later).for_each(|(it, api)| it.api = api);
     let client = Client::new(ValidatorSet::new(genesis).unwrap());
     assert_eq!(client.block(orphan).await.unwrap().stage, Stage::Orphaned);
     assert_eq!(client.block(fresh).await.unwrap().stage, Stage::Received);
@@ -72,7 +80,7 @@ async fn a_losers_child_is_orphaned_also_if_the_winner_has_the_same_head() {
     let loser = Header { bundle_bytes: twin.bundle_bytes + 1, ..twin.clone() };
     let info = ChainInfo { backers: vec![0, 1, 2], ..new.state.chain(&chain(0)).unwrap().info() };
     let parents = [twin.clone(), loser.clone()];
-    let url = serve(move |path, _| {
+    let urls = serve(Signing::of(&new), move |path, _| {
         match parents.iter().find(|it| path.ends_with(&it.id().to_string())) {
             Some(parent) => Json(BlockStatus::new(parent, Stage::Received)).into_response(),
             None if path.ends_with("/final/1") => Json(&proof).into_response(),
@@ -81,9 +89,10 @@ async fn a_losers_child_is_orphaned_also_if_the_winner_has_the_same_head() {
             None => Code::NotFinal.because("no").into_response(),
         }
     });
-    let url = url.await;
-    let client =
-        Client::new(new.validator_set.at((0..4).map(|at| (at, (String::new(), url.clone())))));
+    let urls = urls.await;
+    let client = Client::new(
+        new.validator_set.at((0..).zip(urls.into_iter().map(|url| (String::new(), url)))),
+    );
     let end = async |parent: Header| {
         let header = new.sign(new.child(&chain(0), parent.tip(), 0));
         let bundle = vec![0; header.body.bundle_bytes as usize].into();

@@ -1,20 +1,13 @@
 //! The liars and two validators that were just cut off are a third and one, and answer first.
 
 use crate::{LIARS, NETWORK, after, network::ROUND_TRIP, stages::proof};
-use axum::{
-    Json,
-    response::{IntoResponse, Response},
-};
-use futures::FutureExt;
+use axum::{Json, response::IntoResponse};
 use lattice_client::{
-    Carrier, Client, Code,
+    Client, Code,
     wire::{ChainInfo, Stage},
 };
 use lattice_relay::testing::chain;
-use std::{
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::time::{Duration, UNIX_EPOCH};
 
 const CERTAIN: u16 = LIARS + 2;
 /// A relay block, after one leader's stalled turn.
@@ -32,7 +25,7 @@ fn client(are_heard: bool) -> Client {
     let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     lately.state = lately.state.apply(&lately.validator_set, now_ms, &[]).unwrap().state;
     let received = lately.stage_proof_for("", &NETWORK.draft(old.included, 8).header.body, None);
-    let carrier: Carrier = Arc::new(move |sent| {
+    crate::signing::Signing::of(&NETWORK.net).client(move |sent| {
         let path: Vec<_> = sent.url().path().split('/').collect();
         let is_hint = sent
             .url()
@@ -51,18 +44,13 @@ fn client(are_heard: bool) -> Client {
             }
             _ => Json(&received).into_response(),
         };
-        let answer = match path[1].parse().unwrap() {
+        match path[1].parse().unwrap() {
             ..LIARS => after(ROUND_TRIP / 10, say(&old)),
             LIARS..CERTAIN if is_hint => after(ROUND_TRIP / 10, say(&old)),
             CERTAIN.. if are_heard => after(QUORUM_TIME, say(&new)),
             _ => after(ROUND_TRIP, Code::NotSynced.because("no quorum confirms it")),
-        };
-        let passed_on = |response: Response| {
-            Ok(response.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into())
-        };
-        answer.map(passed_on).boxed()
-    });
-    Client::over(NETWORK.validator_set.clone(), || carrier.clone())
+        }
+    })
 }
 
 #[tokio::test(start_paused = true)]

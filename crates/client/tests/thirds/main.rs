@@ -7,8 +7,11 @@ mod lagging;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]
 mod network;
+mod proxy;
 mod recency;
 mod rules;
+#[path = "../support/signing.rs"]
+mod signing;
 mod sizes;
 mod stages;
 mod vouchers;

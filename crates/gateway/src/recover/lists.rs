@@ -95,7 +95,7 @@ impl Gateway {
         let past = past.map(|id| format!("&past={id}")).unwrap_or_default();
         let path = format!("/v1/chains/{}/held?after={after}{past}", self.chain);
         loop {
-            let json = epoch.get_bytes(at, &path, PAGE_BYTES, PAGE_TIME).await;
+            let json = epoch.get_words(at, &path, PAGE_BYTES, PAGE_TIME).await;
             if let Some(page) = json.ok().and_then(|json| serde_json::from_slice(&json).ok()) {
                 return page;
             }

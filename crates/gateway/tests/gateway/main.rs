@@ -16,6 +16,8 @@ mod padded_proofs;
 mod readers;
 mod repeats;
 mod rivals;
+#[path = "../../../client/tests/support/signing.rs"]
+mod signing;
 mod slow_rules;
 mod stand_in;
 mod strays;

@@ -143,7 +143,9 @@ impl Validators {
                 (at, path) => server.answer(at, path, uri.query().unwrap_or_default()),
             }
         };
-        tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
+        let signing = crate::signing::Signing(this.set.clone(), this.keys.clone());
+        let routes = signing.routes(Router::new().fallback(answer));
+        tokio::spawn(lattice_http::server::serve(listener, routes));
         this
     }
 

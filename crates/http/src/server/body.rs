@@ -3,6 +3,7 @@
 use super::{Limits, Permit};
 use crate::{Code, Problem};
 use axum::{
+    Extension,
     body::{Body, HttpBody},
     http::header,
     response::{IntoResponse, Response},
@@ -61,6 +62,10 @@ pub async fn receive_on(permit: &Permit, body: Body, limit: usize) -> Result<Byt
     read.map_err(|_| Code::SlowRequest.because(too_slow()))?
 }
 
+/// The body of an answer from [`send`], among its extensions.
+#[derive(Clone)]
+pub(super) struct Sent(pub Bytes);
+
 /// Answers with `bytes`. A client that reads slowly holds only copies of a few pieces for long.
 pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
     let permit = limits.downloads.take(bytes.len())?;
@@ -68,6 +73,7 @@ pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
         (header::CONTENT_TYPE, "application/octet-stream".to_string()),
         (header::CONTENT_LENGTH, bytes.len().to_string()),
     ];
+    let whole = Extension(Sent(bytes.clone()));
     let (pieces, mut queue) = mpsc::channel(2);
     tokio::spawn(async move {
         let feed = async {
@@ -79,5 +85,5 @@ pub fn send(limits: &Limits, bytes: Bytes) -> Result<Response, Problem> {
         let _ = permit.hold(timeout(TRANSFER_TIME, feed)).await;
     });
     let body = Body::from_stream(futures::stream::poll_fn(move |cx| queue.poll_recv(cx)));
-    Ok((headers, body).into_response())
+    Ok((headers, whole, body).into_response())
 }

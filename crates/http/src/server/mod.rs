@@ -16,6 +16,7 @@ mod routes;
 mod serve;
 mod tls;
 mod unparsed;
+mod words;
 
 pub use body::{declared_length, receive, receive_on, send};
 pub use events::event_stream;
@@ -25,3 +26,4 @@ pub use permits::{Permit, Permits};
 pub use routes::{Binary, Hint, Reads, Site, Wait};
 pub use serve::{Caller, Connection, Door, serve, serve_over};
 pub use tls::{Tls, TlsError, TlsFiles};
+pub use words::signed;

@@ -1,7 +1,7 @@
 //! The library finds every letter, whatever the validator that it asks for one says.
 
 use crate::world::*;
-use lattice_client::{Carrier, Client, Code, Cursor};
+use lattice_client::{Client, Code, Cursor};
 use lattice_mail::Letter;
 use lattice_protocol::encode;
 use lattice_relay::testing::chain;
@@ -29,7 +29,7 @@ fn answer(path: &str, lie: Lie, expired: u64) -> Result<Vec<u8>, Code> {
     let find = |id: &str| blocks.iter().find(|it| it.proof.ruling.block.to_string() == id).unwrap();
     let kept =
         |id| Some(find(id)).filter(|it| it.proof.header.number > expired).ok_or(Code::Expired);
-    let json = match Vec::from_iter(path.split('/').skip(2))[..] {
+    let json = match Vec::from_iter(path.split('/').skip(3))[..] {
         ["chains", _, "final", number] => {
             serde_json::json!(blocks[number.parse::<usize>().unwrap() - 1].proof)
         }
@@ -53,22 +53,23 @@ fn answer(path: &str, lie: Lie, expired: u64) -> Result<Vec<u8>, Code> {
 
 fn client(lie: Lie, expired: u64) -> (Client, Arc<AtomicUsize>) {
     let mut genesis = HISTORY.0.net.validator_set.genesis().clone();
-    genesis.validators.iter_mut().for_each(|member| member.api = "http://127.0.0.1".into());
+    (0..)
+        .zip(&mut genesis.validators)
+        .for_each(|(at, it)| it.api = format!("http://127.0.0.1/{at}"));
+    let validator_set = lattice_protocol::ValidatorSet::new(genesis).unwrap();
+    let signing = crate::signing::Signing(validator_set, HISTORY.0.net.keys.clone());
     let requests = Arc::new(AtomicUsize::new(0));
     let counted = requests.clone();
-    let carrier: Carrier = Arc::new(move |request| {
+    let client = signing.client(move |request| {
         counted.fetch_add(1, Relaxed);
         let (status, body) = match answer(request.url().path(), lie, expired) {
             Ok(body) => (200, body),
             Err(code) => (code.status().as_u16(), serde_json::to_vec(&code.because("")).unwrap()),
         };
-        let response = axum::http::Response::builder().status(status).body(body).unwrap();
-        Box::pin(async { Ok(reqwest::Response::from(response)) })
+        let response = axum::http::Response::builder().status(status).body(body.into());
+        std::future::ready(response.unwrap())
     });
-    (
-        Client::over(lattice_protocol::ValidatorSet::new(genesis).unwrap(), || carrier.clone()),
-        requests,
-    )
+    (client, requests)
 }
 
 async fn numbers(client: &Client, message: u64) -> Vec<u64> {

@@ -5,4 +5,6 @@ mod forgeries;
 mod liars;
 mod piles;
 mod rules;
+#[path = "../../../client/tests/support/signing.rs"]
+mod signing;
 mod world;

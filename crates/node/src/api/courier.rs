@@ -57,6 +57,10 @@ pub async fn run(api: Weak<Api>, old: Client, peers: Client) {
     }
 }
 
+#[cfg(test)]
+#[path = "../../../client/tests/support/signing.rs"]
+mod signing;
+
 /// Bug 1648.
 #[cfg(test)]
 #[tokio::test]
@@ -68,19 +72,17 @@ async fn a_receipt_is_taken_although_a_url_in_the_genesis_was_edited() {
     let own = new.validator_set.at([(1, ("moved:1".into(), "http://moved".into()))].into_iter());
     let (info, (sent, mut posts)) =
         (old.state.change_info(&old.validator_set), tokio::sync::mpsc::unbounded_channel());
-    let carrier: lattice_client::Carrier = Arc::new(move |request| {
-        if request.method() == Method::POST {
-            _ = sent.send(
-                serde_json::from_slice::<Change>(request.body().unwrap().as_bytes().unwrap())
-                    .unwrap(),
-            );
-        }
-        let answer =
-            Json(&info).into_response().map(|it| reqwest::Body::wrap_stream(it.into_data_stream()));
-        Box::pin(std::future::ready(Ok(answer.into())))
-    });
-    let places = (0..4).map(|at| (at, (String::new(), "http://old".into())));
-    let client = Client::over(old.validator_set.at(places), || carrier.clone());
+    let places = (0..4).map(|at| (at, (String::new(), format!("http://old/{at}"))));
+    let client =
+        signing::Signing(old.validator_set.at(places), old.keys.clone()).client(move |request| {
+            if request.method() == Method::POST {
+                _ = sent.send(
+                    serde_json::from_slice::<Change>(request.body().unwrap().as_bytes().unwrap())
+                        .unwrap(),
+                );
+            }
+            std::future::ready(Json(&info).into_response())
+        });
     let signal = new.state.signal(&own).unwrap();
     OverHttp { old: client.clone(), own, doors: Doors::new(client) }.send(signal).await;
     assert_eq!(old.state.check_change(&old.validator_set, &posts.recv().await.unwrap()), Ok(()));

@@ -32,7 +32,7 @@ pub(crate) use restored::MARK as RESTORING;
 
 use axum::{
     Router,
-    extract::Request,
+    extract::{Request, State},
     handler::Handler,
     http::{HeaderValue, Method, Uri, header::CONNECTION},
     middleware::{Next, from_fn, from_fn_with_state, map_response},
@@ -42,7 +42,8 @@ use axum::{
 use futures::{FutureExt, Stream, StreamExt};
 use lattice_consensus::Finalized;
 use lattice_http::{
-    server::{Caller, Limits, Site},
+    question::Question,
+    server::{Caller, Limits, Site, signed},
     wire::{DIRECT, GENESIS_HEADER},
 };
 use lattice_validator::Handle;
@@ -87,7 +88,8 @@ struct Api {
         title = "Lattice Relay validator",
         description = "Reads the relay chain, and backs blocks. \
         Every answer names its genesis in the header `lattice-genesis`. Any read also takes \
-        `min_height`, and then waits for that relay height."
+        `min_height`, and then waits for that relay height. A request with 32 random bytes as hex in the \
+        header `lattice-nonce` gets this validator's signature on a JSON answer, in `lattice-signature`."
     ),
     paths(
         hand_in::hand_in,
@@ -207,7 +209,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/change/genesis", get(change::genesis))
         .with_state(api.clone())
         .merge(explorer::router(api.validator.clone()));
-    // Tips and terms have no proof, so a client could not else tell that they are another network's.
+    // So that a client can tell its user that it has reached another network.
     let genesis = HeaderValue::try_from(api.validator.validator_set().hash().to_string());
     let genesis = genesis.expect("hex is a header's value");
     let stamp = map_response(move |uri: Uri, mut response: Response| {
@@ -222,8 +224,15 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     let reader = from_fn(async |request, next: Next| {
         lattice_validator::READER.scope(Caller::current().0, next.run(request)).await
     });
-    let site = Site { limits: api.limits.clone(), reads: api };
-    site.router(own, Document::openapi()).layer(reader).layer(guard).layer(floor).layer(stamp)
+    let sign = from_fn_with_state(api.clone(), sign);
+    let site = Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi());
+    site.layer(reader).layer(guard).layer(floor).layer(stamp).layer(sign)
+}
+
+async fn sign(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+    let target = request.uri().path_and_query().map_or("", |it| it.as_str());
+    let question = Question::new(request.method(), target, request.headers());
+    signed(question, request, |it| next.run(it), |word| api.validator.sign_word(word)).await
 }
 
 /// Serves the router that `started` gives. A start can wait for its disk for any time, and a

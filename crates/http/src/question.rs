@@ -1,0 +1,38 @@
+//! Which request a validator's signed [`Word`] answers. `docs/protocol/reads.md` has the bytes.
+
+use crate::wire::SIGNED_HEADER;
+use axum::http::{HeaderMap, Method, StatusCode};
+use lattice_protocol::{Digest, Word};
+
+/// The request header that asks for a signed answer. It holds 32 random bytes, as hex.
+pub const NONCE_HEADER: &str = "lattice-nonce";
+/// The header of that answer which holds the validator's signature, as hex.
+pub const SIGNATURE_HEADER: &str = "lattice-signature";
+/// No longer answer is signed.
+pub const MAX_WORD_BYTES: usize = 16 << 20;
+
+/// All of a request that its answer can depend on, but for its body.
+#[derive(Clone, Copy, Debug)]
+pub struct Question(Digest);
+
+impl Question {
+    /// `None` if the request has no nonce. `target` is its path and query, without any proxy's prefix.
+    pub fn new(method: &Method, target: &str, headers: &HeaderMap) -> Option<Self> {
+        let nonce: Digest = headers.get(NONCE_HEADER)?.to_str().ok()?.parse().ok()?;
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        // Proxies may drop the query's empty parts.
+        let pairs = Vec::from_iter(query.split('&').filter(|pair| !pair.is_empty()));
+        let block = headers.get(SIGNED_HEADER).map_or(&[][..], |value| value.as_bytes());
+        Some(Self(Digest::of("request", &(nonce, method.as_str(), path, pairs, block))))
+    }
+
+    /// What is signed. `sent` is the [`hash`] of the request's body.
+    pub fn answered(self, sent: Digest, status: StatusCode, body: &[u8]) -> Word {
+        let question = Digest::of("question", &(self.0, sent));
+        Word { question, status: status.as_u16(), body: hash(body) }
+    }
+}
+
+pub fn hash(body: &[u8]) -> Digest {
+    Digest(blake3::hash(body).into())
+}
