@@ -8,7 +8,7 @@ use anyhow::Context;
 use lattice_client::Draft;
 use lattice_protocol::{
     Allowance, CARRIED_EPOCH, Genesis, InheritedChain, Limits, Member, Opening, Part, Proof,
-    Reservation, Rules, SignedHeader, SigningKey, Succession, Thresholds, Tip, ValidatorSet,
+    Reservation, Rules, SignedHeader, SigningKey, Succession, Thresholds, ValidatorSet,
 };
 use lattice_relay::usual_reservation;
 
@@ -66,7 +66,7 @@ pub fn chain(
         sequence: sealed.sequence,
         registrar_sequence: sealed.registrar_sequence,
         suspended: former.suspended,
-        tip: Tip { number, id, head },
+        tip: lattice_protocol::frozen::Tip { number, id, head },
         proof,
         rules,
         upload: upload.collect(),
@@ -85,6 +85,8 @@ pub fn genesis(old: &ValidatorSet, version: u8, plan: &Plan, opening: Opening) -
     let follows = Succession {
         epoch: CARRIED_EPOCH,
         predecessor: old.hash(),
+        version_since: (version == lattice_protocol::format::GENESIS.version)
+            .then_some(CARRIED_EPOCH),
         predecessor_apis: members.iter().map(|member| member.api.clone()).collect(),
         seats: None,
         opening,
@@ -100,8 +102,25 @@ pub fn genesis(old: &ValidatorSet, version: u8, plan: &Plan, opening: Opening) -
     }
 }
 
-/// A queued block, signed for the new epoch. It states no time and has one part, so its id is the same.
-pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queued: Queued) -> Draft {
+/// A queue, parents first, signed for the new epoch. The blocks after the chain's tip get lines.
+pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queue: Vec<Queued>) -> Vec<Draft> {
+    let mut tips = std::collections::BTreeMap::new();
+    let sign = |queued| {
+        let (header, bundle, chain_updates) = unlined(queued);
+        let chain = new.opening().and_then(|it| it.chain(&header.chain));
+        let (id, parent) = (header.id(), tips.get(&header.parent).copied());
+        let header = if chain.is_some_and(|it| header.number <= it.tip.number) {
+            header
+        } else {
+            lattice_client::twin(new, &header, parent.unwrap_or(header.parent_tip()), &bundle)
+        };
+        tips.insert(id, header.tip());
+        Draft { header: SignedHeader::new(new, key, header), bundle, chain_updates, key: None }
+    };
+    queue.into_iter().map(sign).collect()
+}
+
+fn unlined(queued: Queued) -> (lattice_protocol::Header, bytes::Bytes, Option<u64>) {
     let Queued { header: old, bundle, chain_updates, .. } = queued;
     let header = lattice_protocol::Header {
         chain: old.chain,
@@ -114,7 +133,9 @@ pub fn signed_again(new: &ValidatorSet, key: &SigningKey, queued: Queued) -> Dra
         chunk_root: old.chunk_root,
         cpu_ms: None,
         parts: Default::default(),
+        parent_line: lattice_protocol::Line::ZERO,
+        line: lattice_protocol::Line::ZERO,
         mail: None,
     };
-    Draft { header: SignedHeader::new(new, key, header), bundle, chain_updates, key: None }
+    (header, bundle, chain_updates)
 }

@@ -154,9 +154,10 @@ fn queued_blocks_are_signed_again_and_extend_the_inherited_tip() {
     assert_eq!(directory.genesis, old.hash());
     let state = State::genesis(&new).unwrap();
     let chain = state.chain(&directory.chain).unwrap();
-    let drafts = directory.queue.into_iter().map(|it| signed_again(&new, &registrar(), it));
-    let [sixth, seventh, _] = &Vec::from_iter(drafts)[..] else { panic!() };
+    let drafts = signed_again(&new, &registrar(), directory.queue);
+    let [sixth, seventh, eighth] = &drafts[..] else { panic!() };
     assert_eq!(sixth.id(), chain.finalized.id);
+    assert!(eighth.header.body.extends(&seventh.tip()));
     let header = &seventh.header.body;
     assert!(header.extends(&chain.finalized) && header.rules == chain.rules_at(7).hash);
     assert!(seventh.header.check(&new).is_ok() && seventh.header.check(&old).is_err());

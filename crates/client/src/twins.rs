@@ -11,7 +11,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_mail::Opened;
 use lattice_protocol::{
-    BlockId, ChainName, Header, Mail, Proof, SignedHeader, SigningKey, ValidatorSet,
+    BlockId, ChainName, Header, Line, Mail, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -57,8 +57,14 @@ fn is_body(validator_set: &ValidatorSet, header: &Header, body: &Bytes) -> bool 
 }
 
 /// The header that `old` has in the epoch of `validator_set`, on `parent`.
-pub fn twin(validator_set: &ValidatorSet, old: &Header, parent: BlockId, bundle: &[u8]) -> Header {
-    Header { parent, chunk_root: draft::chunk_root(validator_set, bundle), ..old.clone() }
+pub fn twin(validator_set: &ValidatorSet, old: &Header, parent: Tip, bundle: &[u8]) -> Header {
+    let chunk_root = draft::chunk_root(validator_set, bundle);
+    let twin = Header { parent: parent.id, chunk_root, ..old.clone() };
+    if validator_set.is_old() {
+        Header { parent_line: Line::ZERO, line: Line::ZERO, ..twin }
+    } else {
+        twin.lined(parent.line, bundle)
+    }
 }
 
 /// A chain that has arrived in a later epoch.
@@ -70,6 +76,8 @@ pub struct Crossing {
     final_number: u64,
     /// Blocks that are known to have lost their numbers to rivals.
     losers: BTreeSet<BlockId>,
+    /// Of the blocks that have crossed, by their new ids. Those of versions 1 to 3 come without.
+    lines: BTreeMap<BlockId, Line>,
     /// From each old id to its twin's.
     pub twins: BTreeMap<BlockId, BlockId>,
 }
@@ -118,8 +126,8 @@ impl Client {
             }
         };
         let asking = self.as_past();
-        let (losers, twins) = Default::default();
-        Crossing { client: self, asking, has_chain, final_number, losers, twins }
+        let (losers, lines, twins) = Default::default();
+        Crossing { client: self, asking, has_chain, final_number, losers, lines, twins }
     }
 
     /// Every tip of this epoch is past all that the earlier ones have finalized, so it need not be current.
@@ -168,6 +176,7 @@ impl Crossing {
             }
             sleep(LONGEST_PAUSE).await;
         };
+        self.lines.insert(header.id(), header.tip().line);
         if header != draft.header.body {
             self.twins.insert(draft.id(), header.id());
         }
@@ -193,7 +202,9 @@ impl Crossing {
             self.losers.extend(twin.is_none().then(|| old.id()));
             return Ok(twin.unwrap_or(old));
         }
-        let header = old.clone();
+        let (header, stated) = (old.clone(), old.parent_tip());
+        let line = self.lines.get(&parent).copied().unwrap_or(stated.line);
+        let parent = Tip { id: parent, line, ..stated };
         let twin = blocking(move || twin(&validator_set, &header, parent, &bundle)).await;
         // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.
         let is_first = old.number == self.final_number + 1 && self.has_chain;

@@ -93,7 +93,7 @@ impl Gateway {
         }
         let old = self.on_disk(move |disk| disk.load(&own)).await;
         let old = old.map_err(|error| lattice_http::Code::Unavailable.because(error))?;
-        let header = Header { parent: parent.id, ..block.clone() };
+        let header = Header { parent: parent.id, ..block.clone() }.lined(parent.line, &old.bundle);
         let signed = SignedHeader::new(self.client.validator_set(), &self.key, header.clone());
         let twins = self.epoch.twins_after(&[(id, header.id())].into());
         let change = (twins.clone(), block.clone(), Draft { header: signed, ..old });

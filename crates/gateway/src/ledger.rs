@@ -373,7 +373,7 @@ impl Ledger {
     pub fn missing(&self) -> Option<Tip> {
         let newest = self.newest(self.terms.as_ref().ok()?)?;
         let (_, Alive { header, .. }) = self.alive.range(newest.number + 1..).next()?;
-        Some(Tip { number: header.number - 1, id: header.parent, head: header.parent_head })
+        Some(header.parent_tip())
     }
 
     /// Why a post must name its parent, if a block above the newest is missing or damaged.

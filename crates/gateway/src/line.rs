@@ -131,7 +131,7 @@ impl Gateway {
         );
         blocking(move || {
             std::iter::successors(own.predecessor(), |it| it.predecessor()).any(|epoch| {
-                let twin = lattice_client::twin(&epoch, &header, header.parent, &bundle);
+                let twin = lattice_client::twin(&epoch, &header, header.parent_tip(), &bundle);
                 parents.iter().any(|&parent| Header { parent, ..twin.clone() }.id() == old)
             })
         })

@@ -38,7 +38,7 @@ impl Gateway {
         }
         if id == BlockId::ZERO {
             // The chain has begun, so this can only be a repeat, and the head is not needed.
-            return Ok(Tip { number: 0, id, head: Head::ZERO });
+            return Ok(Tip::start(0, id, Head::ZERO));
         }
         let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
         let status = match known {

@@ -1,6 +1,6 @@
 //! A chain as the relay knows it: its name, its rules and its registration.
 
-use crate::{Allowance, BlockId, Digest, Head, PublicKey, Reservation};
+use crate::{Allowance, BlockId, Digest, Head, Line, PublicKey, Reservation};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -200,6 +200,7 @@ pub struct Tip {
     pub number: u64,
     pub id: BlockId,
     pub head: Head,
+    pub line: Line,
 }
 
 /// A new chain.
@@ -253,6 +254,6 @@ impl Registration {
 
     /// The parent of the chain's first block.
     pub fn origin(&self) -> Tip {
-        Tip { number: 0, id: BlockId::ZERO, head: self.first_head }
+        Tip::start(0, BlockId::ZERO, self.first_head)
     }
 }

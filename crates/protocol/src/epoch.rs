@@ -21,6 +21,9 @@ pub struct Succession {
     pub epoch: u32,
     /// The hash of the genesis before it.
     pub predecessor: Digest,
+    /// The network's first epoch of version 4. Those before it run older programs. Absent in those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version_since: Option<u32>,
     /// The URLs of that epoch's validators. They are only hints, so the genesis hash leaves them out.
     pub predecessor_apis: Vec<String>,
     /// Absent in a carry-over, which keeps its validators.
@@ -49,6 +52,7 @@ impl Succession {
         Self {
             epoch: predecessor.epoch().saturating_add(1),
             predecessor: predecessor.hash(),
+            version_since: Some(predecessor.version_since_after()),
             predecessor_apis: genesis.apis(),
             seats: Some(Seats { predecessor_keys: genesis.keys(), was }),
             opening: Opening::default(),
@@ -62,7 +66,10 @@ impl Succession {
         Link {
             epoch: self.epoch,
             predecessor: self.predecessor,
-            rest: Digest::of("successor", &(genesis, &self.seats)),
+            rest: match self.version_since {
+                Some(since) => Digest::of("successor", &(genesis, &self.seats, since)),
+                None => Digest::of("successor", &(genesis, &self.seats)),
+            },
             opening: self.opening.digest(),
             left: difference(former, &keys),
             came: difference(&keys, former),
@@ -75,6 +82,11 @@ impl Succession {
         let former = self.seats.as_ref().map_or(size, |seats| seats.predecessor_keys.len());
         let mut rules = vec![
             (genesis.version > format::FIRST_GENESIS.version, "have a version above 1"),
+            (
+                self.version_since.map(|since| (1..=self.epoch).contains(&since))
+                    == (genesis.version == format::GENESIS.version).then_some(true),
+                "say since which epoch its network has version 4, if it has that version",
+            ),
             (genesis.chains.is_empty(), "have no chains but those of its opening"),
             (self.predecessor_apis.len() == former, "give one URL for each earlier validator"),
         ];
@@ -147,6 +159,12 @@ impl Genesis {
 }
 
 impl ValidatorSet {
+    /// The [`Succession::version_since`] of this epoch's successor.
+    pub fn version_since_after(&self) -> u32 {
+        let own = self.lineage.version_since.unwrap_or(1);
+        if self.is_old() { self.epoch().saturating_add(1) } else { own }
+    }
+
     pub fn opening(&self) -> Option<&Opening> {
         self.genesis().follows.as_ref().map(|follows| &follows.opening)
     }

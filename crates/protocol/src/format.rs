@@ -11,7 +11,8 @@ use serde::Deserialize;
 pub const GENESIS: Format = Format::new("genesis", 4).reading_from(2);
 /// The proofs of its networks still verify. Nothing else of this software runs with one.
 pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
-pub const PROOF: Format = Format::new("proof", 1);
+/// Version 1 has a header without lines.
+pub const PROOF: Format = Format::new("proof", 2).reading_from(1);
 pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Its cards.
 pub const CEREMONY: Format = Format::new("ceremony", 2);

@@ -1,6 +1,6 @@
 //! What a producer signs for each block, and the block's id.
 
-use crate::{BlockId, ChainName, Digest, Head, KeySigned, Mail, Statement, Tip, decode};
+use crate::{BlockId, ChainName, Digest, Head, KeySigned, Line, Mail, Statement, Tip, decode};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
@@ -89,18 +89,7 @@ impl fmt::Display for PartCount {
 }
 
 /// What a producer signs for each block. It covers the chunk root (R2).
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    BorshSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
     pub chain: ChainName,
     /// A chain's first block is number 1, and its parent's id is zero.
@@ -120,24 +109,18 @@ pub struct Header {
     /// By default one.
     #[serde(default, skip_serializing_if = "PartCount::is_one")]
     pub parts: PartCount,
+    /// The parent's `line`. Only blocks of versions 1 to 3 lack the two.
+    #[serde(default = "Line::zero", skip_serializing_if = "Line::is_zero")]
+    pub parent_line: Line,
+    /// The hash of `parent_line` and its body. It stays when the block is signed again with another id.
+    #[serde(default = "Line::zero", skip_serializing_if = "Line::is_zero")]
+    pub line: Line,
     /// Its bundle then begins with an envelope. Once a block has this, so must all its descendants.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mail: Option<Box<Mail>>,
 }
 
 impl Header {
-    /// The last three fields count only if one is stated. So the blocks of the first release, which had
-    /// none, keep their ids, and their proofs still hold.
-    pub fn id(&self) -> BlockId {
-        let Self { chain, number, parent, parent_head, head, rules, bundle_bytes, .. } = self;
-        let first =
-            (chain, number, parent, parent_head, head, rules, bundle_bytes, self.chunk_root);
-        let is_plain = self.cpu_ms.is_none() && self.parts.is_one() && self.mail.is_none();
-        BlockId(
-            if is_plain { Digest::of(Self::KIND, &first) } else { Digest::of(Self::KIND, self) }.0,
-        )
-    }
-
     /// The time that it declares, if its chain is allowed `allowed_ms` for a block.
     pub fn time_ms(&self, allowed_ms: u32) -> u32 {
         self.cpu_ms.map_or(allowed_ms, |stated| stated.min(allowed_ms))
@@ -148,13 +131,30 @@ impl Header {
     }
 
     pub fn tip(&self) -> Tip {
-        Tip { number: self.number, id: self.id(), head: self.head }
+        self.tip_with(self.number, self.id(), self.head, self.line)
+    }
+
+    /// What it says of its parent.
+    pub fn parent_tip(&self) -> Tip {
+        self.tip_with(
+            self.number.saturating_sub(1),
+            self.parent,
+            self.parent_head,
+            self.parent_line,
+        )
+    }
+
+    /// An old block has the line with which its chain would leave its version there.
+    fn tip_with(&self, number: u64, id: BlockId, head: Head, line: Line) -> Tip {
+        if self.is_old() { Tip::start(number, id, head) } else { Tip { number, id, head, line } }
     }
 
     pub fn extends(&self, tip: &Tip) -> bool {
         self.number.checked_sub(1) == Some(tip.number)
             && self.parent == tip.id
             && self.parent_head == tip.head
+            && self.parent_line == tip.line
+            && !self.is_old()
     }
 }
 

@@ -114,6 +114,7 @@ pub(crate) struct Lineage {
     /// An epoch begins before its predecessor closes, so no genesis can hold this.
     closing: OnceLock<Closing>,
     is_carried: bool,
+    pub version_since: Option<u32>,
     predecessor_apis: Vec<String>,
     predecessor: OnceLock<Option<Arc<ValidatorSet>>>,
 }
@@ -125,6 +126,7 @@ impl Lineage {
         Self {
             links: earlier.chain([follows.link(genesis)]).collect(),
             is_carried: follows.seats.is_none(),
+            version_since: follows.version_since,
             predecessor_apis: follows.predecessor_apis.clone(),
             ..Self::default()
         }
@@ -157,14 +159,12 @@ impl ValidatorSet {
         let make = || {
             let (own, earlier) = links.split_last()?;
             let keys = exchanged(&self.genesis().keys(), &own.came, &own.left)?;
-            let format =
-                if self.lineage.is_carried { format::FIRST_GENESIS } else { format::GENESIS };
-            self.relative(
-                (own.predecessor, format.oldest),
-                &keys,
-                predecessor_apis,
-                earlier.to_vec(),
-            )
+            let version = match self.lineage.version_since {
+                Some(since) if since < own.epoch => format::GENESIS.version,
+                _ if self.lineage.is_carried => format::FIRST_GENESIS.version,
+                _ => format::GENESIS.oldest,
+            };
+            self.relative((own.predecessor, version), &keys, predecessor_apis, earlier.to_vec())
         };
         predecessor.get_or_init(make).as_ref()
     }
@@ -202,7 +202,8 @@ impl ValidatorSet {
             follows: None,
             ..*self.genesis()
         };
-        Self::assemble(genesis, hash, Lineage::ending_in(links)).ok()
+        let version_since = self.lineage.version_since;
+        Self::assemble(genesis, hash, Lineage { version_since, ..Lineage::ending_in(links) }).ok()
     }
 
     /// Takes note of the predecessor's closing, if it is genuine. Proofs need it for their last link.

@@ -1,7 +1,7 @@
 //! What an epoch inherits from the one before it.
 
-use crate::{Allowance, BlockId, ChainName, Part, Proof, PublicKey, Rules, Tip, ValidatorIndex};
-use crate::{Digest, Link, Signers};
+use crate::{Allowance, BlockId, ChainName, Part, Proof, PublicKey, Rules, ValidatorIndex};
+use crate::{Digest, Link, Signers, frozen};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub struct InheritedChain {
     pub registrar_sequence: u64,
     pub suspended: bool,
     /// Its newest final block.
-    pub tip: Tip,
+    pub tip: frozen::Tip,
     /// Of the tip, unless the chain has no block or the proof had expired.
     pub proof: Option<Proof>,
     /// Each with its first block's number, in order. The first are those of the block after the tip.

@@ -24,6 +24,8 @@ pub enum ProofError {
     LeftBehind,
     #[error("the ruling is about another block than the proof's header")]
     OtherBlock,
+    #[error("the block's header is not of the format that the proof's version or its epoch has")]
+    WrongFormat,
     #[error("the relay header does not hold this ruling")]
     NotRuled,
     #[error("the relay header does not hold this state of the chain")]
@@ -199,6 +201,11 @@ pub struct Proof {
 }
 
 impl Proof {
+    /// The only version that a proof of this block has.
+    pub fn version_for(header: &Header) -> u8 {
+        if header.is_old() { format::PROOF.oldest } else { format::PROOF.version }
+    }
+
     /// The ruling that it proves, of whatever kind. It must be of this very epoch, since each numbers
     /// its serials and drops anew.
     pub fn verify_ruling(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
@@ -214,6 +221,11 @@ impl Proof {
         format::PROOF.check(self.version)?;
         if self.genesis != validator_set.hash() {
             return Err(ProofError::OtherGenesis);
+        }
+        if self.version != Self::version_for(&self.header)
+            || self.header.is_old() && !validator_set.is_old()
+        {
+            return Err(ProofError::WrongFormat);
         }
         if self.header.id() != self.ruling.block {
             return Err(ProofError::OtherBlock);

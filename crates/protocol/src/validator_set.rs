@@ -113,7 +113,7 @@ impl ValidatorSet {
     pub fn from_json(json: &[u8]) -> Result<Arc<Self>, GenesisError> {
         match crate::format::GENESIS.check_json(json) {
             Err(other) if crate::format::FIRST_GENESIS.check(other.found).is_ok() => {
-                let (hash, genesis) = crate::first_genesis::read(json)?;
+                let (hash, genesis) = crate::frozen::first_genesis::read(json)?;
                 return Self::with_hash(hash, genesis);
             }
             checked => checked?,
@@ -128,6 +128,12 @@ impl ValidatorSet {
     /// The genesis hash, which is also the parent of relay block 1.
     pub fn hash(&self) -> Digest {
         self.hash
+    }
+
+    /// Whether this epoch runs a version from 1 to 3. That is known of this epoch's ancestors too. An
+    /// epoch that is reached from an old one by a link counts as old, since a link names no version.
+    pub fn is_old(&self) -> bool {
+        self.genesis.version < crate::format::GENESIS.version
     }
 
     pub fn params(&self) -> &Params {

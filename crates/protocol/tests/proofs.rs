@@ -28,6 +28,8 @@ fn proof(
         chunk_root: Digest([4; 32]),
         cpu_ms: None,
         parts: Default::default(),
+        parent_line: Line([8; 32]),
+        line: Line([9; 32]),
         mail: None,
     };
     let ruling = |serial| Ruling { block: header.id(), serial, kind, dropped: 0 };

@@ -1,7 +1,7 @@
 //! The ways in which a block stops being pending: final (R8), invalid or orphaned.
 
 use crate::{Event, Pending, Ruled, draft::Draft, event::about, shared::Shared};
-use lattice_protocol::{Ruling, RulingKind, Serial, Timeline, Tip};
+use lattice_protocol::{Ruling, RulingKind, Serial, Timeline};
 use std::collections::BTreeSet;
 
 impl Draft<'_> {
@@ -52,8 +52,7 @@ impl Draft<'_> {
     pub fn drop_from(&mut self, block: &Pending, kind: RulingKind) -> Vec<Shared<Pending>> {
         let header = &block.header.body;
         let chain = self.state.edit_chain(&header.chain);
-        let (number, id, head) = (header.number - 1, header.parent, header.parent_head);
-        let last = std::mem::replace(&mut chain.included, Tip { number, id, head });
+        let last = std::mem::replace(&mut chain.included, header.parent_tip());
         chain.sink_starts(last.number);
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
         let serials = chain.serials.split_off(kept).into_iter();

@@ -38,7 +38,7 @@ impl State {
         for (from, rules) in &old.rules[1..] {
             chain.start(Start::named(*from), stored(rules));
         }
-        (chain.included, chain.finalized) = (old.tip, old.tip);
+        (chain.included, chain.finalized) = (old.tip.into(), old.tip.into());
         (chain.sequence, chain.registrar_sequence) = (old.sequence, old.registrar_sequence);
         chain.invalid.extend(&old.invalid);
         old.invalid.iter().for_each(|&block| chain.note_drop(block, 0));

@@ -129,7 +129,11 @@ impl Net {
             sequence: 0,
             registrar_sequence: 0,
             suspended: false,
-            tip: Tip { number: tip, id: BlockId([1; 32]), head: Head::ZERO },
+            tip: lattice_protocol::frozen::Tip {
+                number: tip,
+                id: BlockId([1; 32]),
+                head: Head::ZERO,
+            },
             proof: None,
             rules: vec![(tip + 1, own.rules)],
             upload: Vec::new(),
@@ -140,6 +144,7 @@ impl Net {
         genesis.follows = Some(Succession {
             epoch: 2,
             predecessor,
+            version_since: Some(first.version_since_after()),
             predecessor_apis,
             seats: None,
             opening,
@@ -216,6 +221,8 @@ impl Net {
             chunk_root: Digest::of("chunks", &salt),
             cpu_ms: None,
             parts: Default::default(),
+            parent_line: parent.line,
+            line: parent.line.then(&salt.to_le_bytes()),
             mail: None,
         }
     }

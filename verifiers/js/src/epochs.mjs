@@ -13,6 +13,7 @@ import { finalizes } from "./signatures.mjs";
  * @property {number} number A network's first is 1.
  * @property {Keys} keys
  * @property {Link[]} links Those that lead here, as far as they are known.
+ * @property {number} linesSince The first epoch that is known to have version 4, whose headers have lines.
  * @property {boolean} isFirstRelease Whether its genesis is known to have version 1.
  * @property {boolean} isCarried Whether it follows such a genesis, and so needs no closing.
  * @property {Map<string, {number: bigint, id: string}>} [tips] The chains' newest blocks, if this very genesis carried them.

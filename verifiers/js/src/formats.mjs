@@ -69,11 +69,29 @@ const laterFields = {
   parts: omitted(partCount, 1),
   mail: omitted(option(mail), null),
 };
-const header = struct({ ...firstFields, ...laterFields }, OPEN);
+const NO_LINE = "0".repeat(64);
+const lineFields = { parent_line: omitted(hash, NO_LINE), line: omitted(hash, NO_LINE) };
+const headerFields = struct({ ...firstFields, ...laterFields, ...lineFields }, OPEN);
+
+/**
+ * Whether it is of versions 1 to 3 of the genesis.
+ * @type {(it: Value<typeof headerFields>) => boolean}
+ */
+export const isOld = (it) => it.parent_line === NO_LINE && it.line === NO_LINE;
+
+/** @type {typeof headerFields} */
+const header = {
+  read: headerFields.read,
+  write(it) {
+    const { cpu_ms, parts, mail } = laterFields;
+    const lines = isOld(it) ? "" : u8.write(2) + struct(lineFields).write(it);
+    return struct({ ...firstFields, cpu_ms, parts }).write(it) + lines + mail.write(it.mail);
+  },
+};
 
 /** @type {(it: Header) => string} */
 export function blockId(it) {
-  const isPlain = it.cpu_ms === null && it.parts === 1 && it.mail === null;
+  const isPlain = isOld(it) && it.cpu_ms === null && it.parts === 1 && it.mail === null;
   return digest("header", isPlain ? struct(firstFields).write(it) : header.write(it));
 }
 
@@ -163,6 +181,7 @@ export const seats = option(struct({ predecessor_keys: keys, was: list(option(u1
 const follows = struct({
   epoch: u32,
   predecessor: hash,
+  version_since: option(u32),
   predecessor_apis: list(string),
   seats,
   opening,

@@ -1,7 +1,7 @@
 // From a genesis file to the epoch that it founds.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { digest, parseJson } from "./codec.mjs";
+import { digest, parseJson, u32 } from "./codec.mjs";
 import { CARRIED_EPOCH, difference, isValidatorSet, MAX_VALIDATORS, successorHash } from "./epochs.mjs";
 import * as formats from "./formats.mjs";
 import { Refusal, refusing } from "./refusal.mjs";
@@ -31,8 +31,13 @@ function readFirstRelease(source) {
 function readCurrent(source) {
   const genesis = formats.genesis.read(source);
   const [{ follows, validators }, written] = [genesis, formats.genesis.write(genesis)];
-  if (!follows) return [genesis, { hash: digest("genesis", written) }];
-  const { epoch, predecessor, seats, opening } = follows;
+  const isOld = genesis.version < 4;
+  if (!follows) return [genesis, { hash: digest("genesis", written), linesSince: isOld ? Infinity : 1 }];
+  const { epoch, predecessor, version_since: since, seats, opening } = follows;
+  ensure(
+    since === null ? isOld : !isOld && since >= 1 && since <= epoch,
+    "it must say since which epoch its network has version 4, if it has that version",
+  );
   const former = seats?.predecessor_keys ?? validators;
   ensure(
     isValidatorSet(former) && (seats ? epoch >= 2 : epoch === CARRIED_EPOCH && !opening.awaited),
@@ -42,7 +47,7 @@ function readCurrent(source) {
   const link = {
     epoch,
     predecessor,
-    rest: digest("successor", written, formats.seats.write(seats)),
+    rest: digest("successor", written, formats.seats.write(seats), since === null ? "" : u32.write(since)),
     opening: digest("opening", formats.opening.write(opening)),
     left: difference(former, validators),
     came: difference(validators, former),
@@ -50,7 +55,8 @@ function readCurrent(source) {
   };
   const links = [...(opening.awaited?.links ?? []), link];
   const tips = seats ? undefined : new Map(opening.chains.map((it) => [it.name, it.tip]));
-  return [genesis, { hash: successorHash(link, validators), number: epoch, links, isCarried: !seats, tips }];
+  const [hash, linesSince] = [successorHash(link, validators), since ?? Infinity];
+  return [genesis, { hash, number: epoch, links, linesSince, isCarried: !seats, tips }];
 }
 
 /**
@@ -74,6 +80,7 @@ export function readUnchecked(file) {
     return {
       number: 1,
       links: [],
+      linesSince: Infinity,
       isFirstRelease: false,
       isCarried: false,
       ...own,

@@ -20,7 +20,9 @@ function readProof(file) {
   const { plain, ...json } = parseJson(file);
   const { version, status, title, detail } = plain;
   if (status && title && detail) throw new Error(`it is a server's error: ${status} ${title}: ${detail}`);
-  if (Number.isInteger(version) && version !== 1) throw new Refusal("version", `${version}, and not 1`);
+  if (Number.isInteger(version) && version !== 1 && version !== 2) {
+    throw new Refusal("version", `${version}, and not 1 or 2`);
+  }
   return formats.proof.read({ ...json, path: "", isExact: true });
 }
 
@@ -48,6 +50,8 @@ function climb({ ruling, index, path }) {
 export function verify(trusted, file, { block } = {}) {
   const proof = refusing("malformed", () => readProof(file));
   const [{ header, ruling, seal }, epoch] = [proof, epochOf(trusted, proof)];
+  const hasFormat = formats.isOld(header) ? proof.version === 1 && epoch.number < epoch.linesSince : proof.version === 2;
+  if (!hasFormat) throw new Refusal("wrong-format");
   const id = formats.blockId(header);
   if (id !== ruling.block) throw new Refusal("other-block", "its ruling is not about its header");
   checkSeal(epoch, seal);

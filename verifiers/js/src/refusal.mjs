@@ -6,6 +6,7 @@ const REASONS = {
   "other-genesis": "the proof is from another genesis",
   "rival-link": "the keys of an earlier epoch have signed a rival to its true successor",
   "left-behind": "the proof is from the network that was carried over, of a block that was not",
+  "wrong-format": "the block's header is not of the format that the proof's version or its epoch has",
   "other-block": "the proof is of another block",
   "broken-chain": "the relay headers do not form a chain",
   "not-finalized": "no quorum of this genesis finalized the relay header",

@@ -111,6 +111,7 @@ mod tests {
         };
         let first = Header { head: Head(ledger.head()), ..net.header(&chain(0), 1) };
         let header = Header { number: 2, parent: first.id(), parent_head: first.head, ..header };
+        let header = header.lined(first.line, &bundle);
         let [_, proof] = [(0, first), (1, header)].map(|(serial, header)| {
             net.step(&[Entry::Candidate(Box::new(net.candidate(header)))]);
             let ruled = net.approve(serial);

@@ -220,7 +220,7 @@ impl Gateway {
             inherited.producers.contains(&key.public()),
             "that key is no producer's of {chain}"
         );
-        let queue = Vec::from_iter(queue.into_iter().map(|it| signed_again(&new, &key, it)));
+        let queue = signed_again(&new, &key, queue);
         let dead = Vec::from_iter(dead.iter().flat_map(|json| serde_json::from_slice(json)));
         lattice_gateway::found(&self.new, new, &chain, &queue, &dead)?;
         println!("{} is ready, with {} queued blocks of {chain}", self.new.display(), queue.len());

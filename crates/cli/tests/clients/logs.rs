@@ -48,7 +48,7 @@ pub fn a_block_can_be_followed_by_its_id(net: &Devnet, chain: &str) {
     one_log_tells(net, id, &["handed in", "checked", "backed", "saved"]);
     one_log_tells(net, id, &["chunk", "included", "drawn", "approved", "final"]);
 
-    let start = Tip { number: 0, id: BlockId::ZERO, head: Head::ZERO };
+    let start = Tip::start(0, BlockId::ZERO, Head::ZERO);
     let rival = Producer::new(net, chain).draft(start, "too late");
     let request = http().post(format!("{}/v1/hand-in?backers=0", net.validator(0)));
     attempt(request.header(SIGNED_HEADER, hex::encode(encode(&rival.header)))).unwrap();

@@ -74,7 +74,7 @@ fn pass(net: &mut Net, daily: u64) -> (Vec<Block>, Vec<Record>) {
         let to_ms = from_ms + params.clock_step_ms();
         for nth in blocks.len()..(daily * to_ms / params.retention_ms) as usize {
             let (id, (index, number)) = (BlockId(Digest::of("block", &nth).0), place(nth));
-            let page = net.skip_to_final(&names[index], Tip { number, id, head: Head::ZERO });
+            let page = net.skip_to_final(&names[index], Tip::start(number, id, Head::ZERO));
             pages.extend(
                 page.map(|it| (Digest::of("page", &it.number).0, encode(&*it).into(), tick)),
             );

@@ -85,7 +85,7 @@ impl Gateway {
         let number = Some(self.ledger.borrow().final_number()).filter(|number| *number > 0)?;
         let header = timeout(2 * PAUSE, self.due_proof(number)).await.ok()?.ok()?.header;
         let is_it = header.parent == id && header.mail.is_some();
-        is_it.then(|| Tip { number: number - 1, id, head: header.parent_head })
+        is_it.then(|| header.parent_tip())
     }
 
     /// Several rounds fit into the time for which validators keep a bundle.

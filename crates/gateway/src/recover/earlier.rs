@@ -145,8 +145,7 @@ impl Gateway {
     async fn hold_twin(&self, old: &Header, parent: Tip, bundle: Bytes) {
         let (validator_set, header) = (self.client.validator_set().clone(), old.clone());
         let twin =
-            blocking(move || lattice_client::twin(&validator_set, &header, parent.id, &bundle))
-                .await;
+            blocking(move || lattice_client::twin(&validator_set, &header, parent, &bundle)).await;
         self.epoch.originals.lock().insert(twin.id(), old.id());
         let twin = SignedHeader::new(self.client.validator_set(), &self.key, twin);
         self.change(|ledger| {

@@ -109,7 +109,7 @@ async fn the_events_of_a_gateway_that_is_cut_off_end() {
 #[tokio::test]
 async fn a_retry_of_a_final_block_is_not_told_that_its_parent_never_existed() {
     let validators = Validators::start(4).await;
-    let newest = Tip { number: 2, id: BlockId([2; 32]), head: Head::ZERO };
+    let newest = Tip::start(2, BlockId([2; 32]), Head::ZERO);
     {
         let mut chain = validators.chain.lock();
         (chain.finalized, chain.included) = (newest, newest);
@@ -165,7 +165,7 @@ async fn a_chain_that_was_unknown_is_not_denied_during_a_later_outage() {
 #[tokio::test]
 async fn the_rules_of_a_final_block_are_not_answered_with_those_of_the_next() {
     let validators = Validators::start(4).await;
-    let tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+    let tip = Tip::start(1, BlockId([1; 32]), Head([1; 32]));
     validators.chain.lock().finalized = tip;
     validators.chain.lock().included = tip;
     let gateway = validators.gateway().await;
@@ -192,7 +192,7 @@ async fn the_next_blocks_rules_are_not_denied_because_the_chain_moves_on() {
 async fn the_final_tip_after_a_start_is_not_that_of_validators_who_lag() {
     let validators = Validators::start(4).await;
     *validators.stale.lock() = Some(validators.chain.lock().clone());
-    let tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+    let tip = Tip::start(1, BlockId([1; 32]), Head([1; 32]));
     validators.chain.lock().finalized = tip;
     validators.chain.lock().included = tip;
     let gateway = validators.gateway().await;

@@ -14,7 +14,12 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-const FIRST: Tip = Tip { number: 1, id: BlockId([1; 32]), head: Head([1; 32]) };
+const FIRST: Tip = Tip {
+    number: 1,
+    id: BlockId([1; 32]),
+    head: Head([1; 32]),
+    line: lattice_protocol::Line([1; 32]),
+};
 
 async fn read(gateway: &Gateway, path: &str) -> Value {
     let path = format!("/v1/chains/chain-0{path}");

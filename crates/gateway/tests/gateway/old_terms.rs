@@ -24,7 +24,7 @@ async fn it_signs_no_sibling_of_a_final_block() {
     let validators = Validators::start(13).await;
     let gateway = validators.gateway().await;
     wait_for_readiness(&gateway, 200).await;
-    let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+    let rival = Tip::start(1, BlockId([1; 32]), Head::ZERO);
     change_unseen(&validators, |chain| (chain.finalized, chain.included) = (rival, rival)).await;
     let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
     assert_eq!(status, 500, "{body}");
@@ -84,7 +84,7 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
             looks.send_modify(|count| *count = count.map(|count: u32| count + 1));
         }
         matches!(path, [_, _, "rules"]).then(|| {
-            chain.chain.lock().included = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+            chain.chain.lock().included = Tip::start(1, BlockId([1; 32]), Head::ZERO);
             looks.send_modify(|count| *count = count.or(Some(0)));
             let mut seen = seen.clone();
             // No look asks over eight times, so by then one has seen the rival and ended.
@@ -112,7 +112,7 @@ async fn four_validators_cannot_make_it_sign_a_sibling_of_a_final_block() {
         ["chains", _, "proof"] => no(Code::Busy),
         _ => None,
     });
-    let rival = Tip { number: 1, id: BlockId([1; 32]), head: Head::ZERO };
+    let rival = Tip::start(1, BlockId([1; 32]), Head::ZERO);
     {
         let mut chain = validators.chain.lock();
         (chain.finalized, chain.included) = (rival, rival);

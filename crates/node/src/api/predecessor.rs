@@ -121,7 +121,11 @@ impl Predecessor {
         self.unless_sought(|chain, tip| (chain, tip.number) == (name, number))?;
         let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
         let arrived = || (self.state)().arrived_tips()?.get(name).copied();
-        if chain.map(|chain| chain.tip).or_else(arrived).is_none_or(|tip| number > tip.number) {
+        if chain
+            .map(|chain| chain.tip.into())
+            .or_else(arrived)
+            .is_none_or(|tip| number > tip.number)
+        {
             return Err(own);
         }
         self.ask(own, |old| old.final_block(name, number)).await

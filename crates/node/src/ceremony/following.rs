@@ -24,6 +24,7 @@ const TURNS: u16 = 3;
 pub struct Following {
     pub epoch: u32,
     pub predecessor: Digest,
+    pub version_since: u32,
     pub predecessor_apis: Vec<String>,
     pub seats: Seats,
     /// Each validator's address and URL in the new epoch.
@@ -137,23 +138,35 @@ impl Following {
         let Succession { epoch, predecessor, predecessor_apis, seats, .. } =
             Succession::after(old, was.collect());
         let seats = seats.expect("a charter has them");
-        Ok(Self { epoch, predecessor, predecessor_apis, seats, places })
+        let version_since = old.version_since_after();
+        Ok(Self { epoch, predecessor, version_since, predecessor_apis, seats, places })
     }
 
     /// Whether it says of its predecessor what `old` does. Only the URLs may differ.
     pub fn follows(&self, old: &ValidatorSet) -> bool {
         (self.predecessor, self.epoch) == (old.hash(), old.epoch() + 1)
+            && self.version_since == old.version_since_after()
             && self.seats.predecessor_keys == old.genesis().keys()
     }
 
     /// Makes a charter of what the ceremony has founded.
     pub(super) fn charter(&self, mut genesis: Genesis) -> Genesis {
-        let Self { epoch, predecessor, predecessor_apis, seats, places } = self.clone();
+        let Self { epoch, predecessor, version_since, predecessor_apis, seats, places } =
+            self.clone();
         for (member, place) in genesis.validators.iter_mut().zip(places) {
             (member.address, member.api) = place;
         }
         let (seats, opening, records) = (Some(seats), Default::default(), Default::default());
-        let follows = Succession { epoch, predecessor, predecessor_apis, seats, opening, records };
+        let version_since = Some(version_since);
+        let follows = Succession {
+            epoch,
+            predecessor,
+            version_since,
+            predecessor_apis,
+            seats,
+            opening,
+            records,
+        };
         Genesis { follows: Some(follows), ..genesis }
     }
 }

@@ -160,6 +160,7 @@ fn golden_plans_are_as_pinned() {
     let next = Following {
         epoch: 1,
         predecessor: net.validator_set.hash(),
+        version_since: 1,
         predecessor_apis: cards.iter().map(|card| card.api.clone()).collect(),
         seats: lattice_protocol::Succession::after(
             &net.validator_set,

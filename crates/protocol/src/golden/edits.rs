@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 pub fn add(vectors: &mut Vectors) {
     for (on, part) in [
         (["first", "full"], ""),
+        (["lined", "lined-mail"], "/header"),
         (["first", "second"], "/links/0"),
         (["second", "second"], "/links/0"),
         (["old", "carried"], "/links/0"),

@@ -1,6 +1,7 @@
 //! The vectors in `golden/proofs`, which every verifier must agree with. `docs/proofs.md` describes the files.
 
 mod edits;
+mod lines;
 mod networks;
 mod signed;
 
@@ -49,6 +50,7 @@ fn judge(network: Option<&Arc<ValidatorSet>>, file: &str) -> Result<BlockId, &'s
         ProofError::OtherGenesis => "other-genesis",
         ProofError::RivalLink => "rival-link",
         ProofError::LeftBehind => "left-behind",
+        ProofError::WrongFormat => "wrong-format",
         ProofError::OtherBlock => "other-block",
         ProofError::NotRuled => "not-ruled",
         ProofError::BrokenChain => "broken-chain",
@@ -111,6 +113,7 @@ impl Vectors {
 fn the_vectors_of_proofs_are_unchanged() {
     let mut vectors = Vectors::default();
     signed::add(&mut vectors);
+    lines::add(&mut vectors);
     edits::add(&mut vectors);
     vectors.files.insert("cases.json".into(), format!("[\n{}\n]\n", vectors.cases.join(",\n")));
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/proofs");

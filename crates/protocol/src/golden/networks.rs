@@ -68,6 +68,7 @@ impl Epoch {
             (staying.skip(leaving).chain(new).collect(), self.set.params().clone());
         let mut founded = deal_charter(rng, &self.set, seats, params, |_| Default::default());
         founded.genesis.version = version;
+        founded.genesis.follows.as_mut().unwrap().version_since.take_if(|_| version < 4);
         let awaited = Some(Awaited {
             records: hash("records"),
             disabled: Signers::from_iter([0]),
@@ -115,7 +116,8 @@ impl Epoch {
     }
 
     pub fn proof(&self) -> Proof {
-        self.ruling(header(), RulingKind::Final, 0)
+        let lined = header().lined(header().parent_tip().line, b"hello");
+        self.ruling(if self.set.is_old() { header() } else { lined }, RulingKind::Final, 0)
     }
 
     /// The fifth of six rulings, in a relay header that only the last of its descendants makes final.
@@ -124,7 +126,7 @@ impl Epoch {
         let tree = Tree::new((10..16).map(|serial| ruling(serial).leaf()).collect());
         let (genesis, ruled) = (self.set.hash(), relay_header(hash("state"), tree.root()));
         self.set.linked(Proof {
-            version: format::PROOF.version,
+            version: Proof::version_for(&header),
             genesis,
             ruling: ruling(14),
             header,

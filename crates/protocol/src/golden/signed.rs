@@ -259,7 +259,7 @@ fn carry_over(old: &Epoch, mut genesis: Genesis) -> String {
         sequence: 5,
         registrar_sequence: 6,
         suspended: true,
-        tip: header().tip(),
+        tip: frozen::Tip { number: header().number, id: header().id(), head: header().head },
         proof: Some(old.proof()),
         rules: vec![(2, own.rules)],
         upload: vec![Part { module: hash("module"), module_bytes: 4, offset: 0, bytes: part }],
@@ -268,6 +268,7 @@ fn carry_over(old: &Epoch, mut genesis: Genesis) -> String {
     let disabled = vec![Offender { validator: 3, evidence: r#"{"é": 1}"#.into() }];
     genesis.follows = Some(Succession {
         seats: None,
+        version_since: None,
         opening: Opening { height: 7, time_ms: 8, chains, disabled, awaited: None },
         ..Succession::after(&old.set, Vec::new())
     });

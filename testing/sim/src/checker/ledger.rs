@@ -221,8 +221,12 @@ impl Ledger {
 
     fn may_be_final(&self, block: &Included) -> Result<(), &'static str> {
         let (header, parent) = (&block.header, self.finalized.get(&block.header.chain));
-        let claimed =
-            Tip { number: header.number - 1, id: header.parent, head: header.parent_head };
+        let claimed = Tip {
+            number: header.number - 1,
+            id: header.parent,
+            head: header.parent_head,
+            line: header.parent_line,
+        };
         if parent != Some(&claimed) {
             return Err("it does not follow from its chain's last final block");
         }

@@ -25,7 +25,8 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
     if (Header { cpu_ms: honest.cpu_ms, ..header.clone() }) == *honest {
         return;
     }
-    let runs = (header.parent_head, header.head) == (honest.parent_head, honest.head);
+    let runs = (header.parent_head, header.head) == (honest.parent_head, honest.head)
+        && header.line == header.line_of(&real.bundle);
     let truth = Arc::new(Truth {
         cost: std::time::Duration::ZERO,
         header: producer.sign(header),

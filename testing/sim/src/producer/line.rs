@@ -86,7 +86,7 @@ impl Producer {
     /// Signs a block of an earlier epoch again, and tells the checker.
     pub fn twin_of(&self, old: &Truth, parent: Tip) -> Arc<Truth> {
         let Truth { header, bundle, flaw, cost, .. } = old;
-        let twin = lattice_client::twin(&self.site.validator_set, &header.body, parent.id, bundle);
+        let twin = lattice_client::twin(&self.site.validator_set, &header.body, parent, bundle);
         let (header, chunks) = (self.sign(twin), self.code().encode(bundle));
         let twin = Truth { header, bundle: bundle.clone(), chunks, flaw: *flaw, cost: *cost };
         let twin = Arc::new(twin);

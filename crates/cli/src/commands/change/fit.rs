@@ -3,7 +3,8 @@
 use anyhow::Context;
 use lattice_client::{Client, wire::ChainInfo};
 use lattice_protocol::{
-    CARRIED_EPOCH, InheritedChain, Limits, Opening, Registration, Rules, Succession, ValidatorSet,
+    BlockId, CARRIED_EPOCH, Head, InheritedChain, Limits, Opening, Rules, Succession, ValidatorSet,
+    frozen,
 };
 use lattice_relay::State;
 
@@ -36,7 +37,7 @@ fn bare(chain: ChainInfo) -> InheritedChain {
     let rules =
         Rules { module: Default::default(), limits: Limits { bundle_bytes, ..allowance.limits } };
     InheritedChain {
-        tip: Registration::new(name.clone(), owner, rules.clone()).origin(),
+        tip: frozen::Tip { number: 0, id: BlockId::ZERO, head: Head::ZERO },
         name,
         owner,
         producers: vec![owner],

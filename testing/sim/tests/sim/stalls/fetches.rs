@@ -35,6 +35,8 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
             chunk_root: Digest(chunks.root()),
             cpu_ms: None,
             parts: Default::default(),
+            parent_line: parent.line,
+            line: parent.line.then(&bundle),
             mail: None,
         };
         let has_data =
