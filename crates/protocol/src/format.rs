@@ -19,7 +19,7 @@ pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// A plan has the version of the genesis that it founds. Every letter is signed for a plan.
 pub const PLAN: Format = Format::new("plan", GENESIS.version);
 /// The handshake, and every message between validators.
-pub const MESH: Format = Format::new("peer protocol", 3);
+pub const MESH: Format = Format::new("peer protocol", 4);
 pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 3);
 pub const GATEWAY_ARCHIVE: Format = Format::new("gateway's archive", 1);
 /// Only the carry-over reads it.
