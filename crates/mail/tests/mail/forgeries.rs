@@ -177,6 +177,11 @@ fn the_header_and_the_envelope_say_only_what_the_rules_do() {
         change(block.header.mail.as_mut().unwrap());
         world.rejects(&block, "does not agree with the header");
     }
+    // The envelope is no part of the line.
+    let line = good.header.parent_line.then(&good.bundle);
+    assert_eq!(good.header.line, good.header.parent_line.then(&body));
+    world
+        .rejects(&Block { header: Header { line, ..good.header.clone() }, ..good.clone() }, "line");
     let in_parts = Header { parts: 2.try_into().unwrap(), ..good.header.clone() };
     world.rejects(&Block { header: in_parts, ..good.clone() }, "has one part");
     for bundle in [good.bundle.clone(), body.clone().into()] {
