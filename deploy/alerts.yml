@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: The network contradicts its verdict on a block. Check that block on another machine, and tell everybody."
 
+      - alert: LatticeHalted
+        expr: lattice_halted > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Over a third of the validators have gone back on what was final. Keep every disk, and tell everybody."
+
       - alert: LatticeDown
         expr: up{job="lattice"} == 0
         for: 1m

@@ -17,6 +17,7 @@ mod hand_in;
 mod history;
 mod locations;
 mod mail;
+mod memory;
 pub mod past;
 mod peers;
 mod proven;
@@ -46,6 +47,7 @@ pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use lattice_producer::deliver::{Config, machine};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
+pub use memory::Memory;
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
@@ -110,6 +112,7 @@ struct Shared {
     /// The genesis that this epoch was carried over into. Only that tells which of its blocks count.
     carried: Option<Arc<ValidatorSet>>,
     locations: Arc<Mutex<locations::Locations>>,
+    memory: Arc<tokio::sync::watch::Sender<Memory>>,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -144,6 +147,7 @@ impl Client {
             heir: None,
             carried: None,
             locations: Arc::default(),
+            memory: Arc::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };
@@ -156,6 +160,7 @@ impl Client {
         let shared = Arc::get_mut(&mut other.0).expect("it has no clone yet");
         (shared.locations, shared.heir) = (self.0.locations.clone(), self.0.heir.clone());
         (shared.is_past, shared.carried) = (self.0.is_past, self.0.carried.clone());
+        shared.memory = self.0.memory.clone();
         other
     }
 

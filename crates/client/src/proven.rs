@@ -27,7 +27,7 @@ impl Client {
             }
             self.verified_chain(name, proof).await
         };
-        self.first_of_survey(FIRST_ASKED, ask).await
+        self.unless_older(name, self.first_of_survey(FIRST_ASKED, ask)).await
     }
 
     /// Has a validator, drawn anew, wait for a relay height above `known` at which the chain's digest
@@ -81,9 +81,11 @@ impl Client {
         if proof.chain.name != *name {
             return Err(Error::lie("that is not the chain"));
         }
-        let validator_set = self.validator_set().clone();
+        let client = self.clone();
         blocking(move || {
-            proof.verify(&validator_set).map_err(Error::lie)?;
+            proof.verify(client.validator_set()).map_err(Error::lie)?;
+            let ChainProof { chain, finality_certificate, .. } = &proof;
+            client.remember(&chain.name, Some(chain.finalized), finality_certificate);
             Ok(ProvenChain { height: proof.height(), info: proof.chain })
         })
         .await

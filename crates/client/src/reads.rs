@@ -136,7 +136,7 @@ impl Client {
             let is_linked = validator_set.is_linked() || proof.genesis != validator_set.hash();
             is_linked.then(|| validator_set.linked(proof)).ok_or(ProofError::OtherGenesis)
         });
-        verified.await.map_err(|error| match error {
+        verified.await.inspect(|proof| self.remember_proof(proof)).map_err(|error| match error {
             // The old validators know no better.
             ProofError::LeftBehind if carried.is_some() => Code::NotFinal.because(error).into(),
             _ => Error::lie(error),

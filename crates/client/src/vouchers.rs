@@ -26,6 +26,14 @@ impl Client {
         name: &ChainName,
         known: Option<ProvenChain>,
     ) -> Result<ProvenChain, Error> {
+        self.unless_older(name, self.by_quorum_or_nonce(name, known)).await
+    }
+
+    async fn by_quorum_or_nonce(
+        &self,
+        name: &ChainName,
+        known: Option<ProvenChain>,
+    ) -> Result<ProvenChain, Error> {
         let by_quorum = tokio::select! {
             settled = self.by_quorum(name, known) => settled,
             chain = async { sleep(PATIENCE).await; self.current_chain(name).await } => return chain,

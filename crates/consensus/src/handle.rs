@@ -28,7 +28,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 /// The importer remembers only a few heights to mend, so more would be of no use.
 const WAITING_MENDS: usize = 64;
@@ -78,6 +78,8 @@ pub struct Shared {
     pub is_overloaded: AtomicBool,
     pub leads_slowly: AtomicBool,
     pub started_at_genesis: AtomicBool,
+    /// What it has halted on (R22).
+    pub halted_on: watch::Sender<Option<FinalityCertificate>>,
     pub counters: Counters,
 }
 
@@ -139,12 +141,23 @@ impl Shared {
             is_overloaded: AtomicBool::new(false),
             leads_slowly: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
+            halted_on: watch::Sender::new(None),
             counters,
         }
     }
 
+    pub fn halt(&self, seal: FinalityCertificate) {
+        self.halted_on.send_if_modified(|it| it.is_none().then(|| *it = Some(seal)).is_some());
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halted_on.borrow().is_some()
+    }
+
     pub fn send_engine(&self, to: To, message: &EngineMessage) {
-        self.links.send(to, Lane::Engine, message.encode());
+        if !self.is_halted() {
+            self.links.send(to, Lane::Engine, message.encode());
+        }
     }
 
     pub fn send_consensus(&self, to: To, message: &ConsensusMessage) {
@@ -204,6 +217,23 @@ impl Consensus {
         self.command(Command::Offer(entry));
     }
 
+    /// Takes a genuine seal from outside, as if a peer had sent its finalization.
+    pub fn learn(&self, seal: FinalityCertificate) {
+        if self.has_fewer_waiting(self.commands.max_capacity() / 2) {
+            self.command(Command::Learn(seal));
+        }
+    }
+
+    /// R22: no vote leaves from now on. The caller must have verified `seal`, and must keep it for the next start.
+    pub fn halt(&self, seal: FinalityCertificate) {
+        self.shared.halt(seal);
+        self.command(Command::Look);
+    }
+
+    pub fn halted_on(&self) -> watch::Receiver<Option<FinalityCertificate>> {
+        self.shared.halted_on.subscribe()
+    }
+
     /// Says that the validator has durably stored all it needs up to `height`.
     pub fn archived(&self, height: u64) {
         self.shared.archived.fetch_max(height, Ordering::Relaxed);
@@ -239,9 +269,9 @@ impl Consensus {
         self.shared.is_starved.store(is_starved, Ordering::Relaxed);
     }
 
-    /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12).
+    /// Whether it may not sign, and has found so many fenced that the others are no quorum (R12), or has halted.
     pub fn lacks_a_quorum(&self) -> bool {
-        self.shared.lacks_a_quorum.load(Ordering::Relaxed)
+        self.shared.lacks_a_quorum.load(Ordering::Relaxed) || self.shared.is_halted()
     }
 
     /// Whether a quorum knew of no certificate when this validator started. Then no block was final,

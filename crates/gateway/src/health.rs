@@ -35,6 +35,7 @@ impl Gateway {
         if let Some(why) = lattice_client::workers::fault() {
             return Err(Code::Unavailable.because(format!("the gateway can run no rules: {why}")));
         }
+        self.client.unless_contradicted()?;
         ledger.readiness().and(self.bar(ledger).map_or(Ok(()), Err))
     }
 

@@ -29,6 +29,7 @@ mod recover;
 mod repeats;
 mod restore;
 mod rivals;
+mod rollback;
 mod rounds;
 mod routes;
 mod rules;
@@ -93,6 +94,7 @@ pub enum Error {
 struct Gateway {
     client: Client,
     epoch: crossing::Epoch,
+    guard: rollback::Guard,
     chain: ChainName,
     key: SigningKey,
     disk: Arc<Disk>,
@@ -246,6 +248,7 @@ async fn open(
         .with_lost_blocks(&folder);
     Ok(Arc::new(Gateway {
         epoch,
+        guard: rollback::Guard::recall(&client, &folder, &chain, ledger.finalized).await,
         questions: questions::Questions::new(client.apart()),
         client,
         chain,
@@ -278,6 +281,7 @@ async fn work(gateway: &Arc<Gateway>, force_block: Option<u64>) -> DiskError {
         never = gateway.probe_disk() => match never {},
         never = gateway.fill_archive() => match never {},
         never = gateway.mend_archive() => match never {},
+        never = gateway.guard_against_rollback() => match never {},
         never = gateway.remember_moves() => match never {},
         never = gateway.log_outages() => match never {},
         never = gateway.log_bars() => match never {},

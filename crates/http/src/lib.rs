@@ -6,6 +6,8 @@ pub mod pass;
 mod problem;
 pub mod question;
 pub mod server;
+mod sighting;
 pub mod wire;
 
 pub use problem::{Code, Problem, only_final};
+pub use sighting::Sighting;

@@ -173,6 +173,7 @@ impl DataDir {
                     .contains(&name)
                 || [crate::moves::FILE, crate::moves::EARLIER_FILE, crate::retirement::COPIED]
                     .contains(&name)
+                || [crate::api::HALTED, crate::api::AWAITED].contains(&name)
                 || number_of_start(name).is_some()
                 || [crate::api::MAILBOXES, crate::api::RESTORING, crate::moves::LATER_FILE]
                     .contains(&name)

@@ -148,7 +148,13 @@ impl FinalityCertificate {
         self.verify_by(|last| self.finalization.finalizes(validator_set, last))
     }
 
-    /// The same, without pushing any of the relay chain's signatures out of memory.
+    /// Without the headers before the one that was finalized.
+    pub fn of_last(&self) -> Self {
+        let headers = Vec::from_iter(self.headers.last().cloned());
+        Self { headers, finalization: self.finalization.clone() }
+    }
+
+    /// As [`Self::verify`], without pushing any of the relay chain's signatures out of memory.
     pub fn verify_in_letter(
         &self,
         validator_set: &ValidatorSet,

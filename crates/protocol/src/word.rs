@@ -41,6 +41,6 @@ impl Word {
 impl ValidatorSet {
     /// Whether its validators sign their words. The programs of earlier versions do not.
     pub fn signs_words(&self) -> bool {
-        self.genesis().version >= 4
+        !self.is_old()
     }
 }

@@ -3,7 +3,7 @@
 use super::{Importer, Origin, pull::Need, tree::ImportStep};
 use crate::{Mode, Update, archiver::Delivery, engine::Standing};
 use lattice_net::Runtime;
-use lattice_protocol::{Digest, Entry, Finalization, Nonce, Signed};
+use lattice_protocol::{Digest, Entry, FinalityCertificate, Finalization, Nonce, Signed};
 use std::sync::Arc;
 
 /// Finalizations whose blocks are not here yet. The newest is enough; others shorten the finality
@@ -30,7 +30,23 @@ impl<E: Runtime> Importer<E> {
         }
     }
 
+    pub(super) fn learn(
+        &mut self,
+        FinalityCertificate { headers, finalization }: FinalityCertificate,
+    ) {
+        let parsed = finalization.parsed(&self.ctx.shared.validator_set);
+        let view = parsed.map_or(0, |it| it.proposal.round.view().get());
+        if let Some(header) = headers.last().filter(|_| view > self.final_view) {
+            self.engine.finalized(&finalization);
+            self.on_finalization(view, header.digest(), finalization);
+        }
+    }
+
     pub(super) fn finalize(&mut self) {
+        // It still reads its own disk to the end, to serve what that has.
+        if self.ctx.shared.is_halted() && self.catch_up.replayed {
+            return;
+        }
         let applied_view = self.applied_view;
         self.finalizations.retain(|&view, (block, finalization)| {
             let height = self.tree.add_certificate(block, finalization);
@@ -55,11 +71,16 @@ impl<E: Runtime> Importer<E> {
             self.on_new_tip();
         }
         let Some(certified) = self.tree.lowest_certified() else { return };
-        if matches!(self.reach(certified), ImportStep::Invalid | ImportStep::Past) {
-            self.fail(format!(
+        match self.reach(certified) {
+            ImportStep::Past => {
+                let seal = self.tree.get(&certified).and_then(|it| it.finality_certificate.clone());
+                self.ctx.shared.halt(seal.expect("it is certified"));
+            }
+            ImportStep::Invalid => self.fail(format!(
                 "a quorum finalized relay block {certified}, which is not valid on top of this \
                  validator's log: its software differs from theirs, or over a third is faulty"
-            ));
+            )),
+            _ => {}
         }
     }
 
@@ -138,6 +159,7 @@ impl<E: Runtime> Importer<E> {
 
     pub(super) fn update_mode(&mut self) {
         let mode = match self.standing {
+            _ if self.ctx.shared.is_halted() => Mode::Halted,
             Standing::Starting => Mode::Starting,
             Standing::Fenced => Mode::Fenced,
             Standing::Signing(_) => match self.is_behind() {

@@ -214,6 +214,7 @@ impl Validators {
             ["status"] => {
                 Json(NodeStatus { height: 5, synced: true, ..Default::default() }).into_response()
             }
+            ["relay", "seal"] => Json(lattice_http::Sighting::Passed).into_response(),
             ["chains", _, "held"] => Json([(); 0]).into_response(),
             ["chains", _, "proof"] if query.contains("nonce=") => {
                 let (height, net) = (self.proof(info.clone()).height(), self.net.get().unwrap());

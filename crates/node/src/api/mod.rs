@@ -9,6 +9,7 @@ mod courier;
 mod discharge;
 mod doors;
 mod explorer;
+mod halt;
 mod hand_in;
 mod heirlooms;
 mod idle_mailboxes;
@@ -25,6 +26,7 @@ mod stage_proof;
 mod trials;
 mod waiting;
 
+pub(crate) use halt::{AWAITED, HALTED, read as read_seal};
 pub(crate) use heirlooms::Heirlooms;
 pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
@@ -64,6 +66,7 @@ struct Api {
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
     restored: restored::Restored,
+    halt: halt::Halt,
     trials: trials::Trials,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
@@ -112,6 +115,7 @@ struct Api {
         records::checks,
         records::relay_headers,
         records::relay_block,
+        halt::seal,
         records::genesis,
         trials::reaches,
         trials::compiler,
@@ -134,8 +138,8 @@ struct Document;
 /// data directory, unless that is only simulated.
 pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Router {
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
-    let peers = validator_set.opening().map(|_| lattice_client::Client::new(validator_set.clone()));
-    let old = peers.as_ref().and_then(|peers| peers.predecessor());
+    let peers = lattice_client::Client::new(validator_set.clone());
+    let old = peers.predecessor();
     let api = Arc::new(Api {
         trials: trials::Trials::new(validator_set.thresholds().size()),
         predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
@@ -145,6 +149,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         limits: Default::default(),
         idle_mailboxes: idle_mailboxes::IdleMailboxes::new(data.as_deref()),
         restored: restored::Restored::new(data.as_deref()),
+        halt: Default::default(),
         hand_ins: Default::default(),
         checking: Default::default(),
         header_checks: Default::default(),
@@ -160,10 +165,11 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     tokio::spawn(crate::moves::follow_later(epoch, api.heir.clone(), data.clone(), state.clone()));
     tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
     if let Some(data) = data.clone() {
+        tokio::spawn(halt::run(Arc::downgrade(&api), peers.apart(), data.clone()));
         tokio::spawn(restored::mark(Arc::downgrade(&api), data));
     }
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
-    if let Some((old, peers)) = api.validator.validator_set().seats().and(old.zip(peers)) {
+    if let Some(old) = api.validator.validator_set().seats().and(old) {
         // Strangers' reads must not make these wait their turn.
         let (api, old) = (Arc::downgrade(&api), old.apart());
         tokio::spawn(courier::run(api.clone(), old.clone(), peers.clone()));
@@ -194,6 +200,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/checks", get(records::checks))
         .route("/v1/relay/headers", get(records::relay_headers))
         .route("/v1/relay/{height}", get(records::relay_block))
+        .route("/v1/relay/seal", post(halt::seal))
         .route("/v1/genesis", get(records::genesis))
         .route("/v1/doctor/reaches/{index}", get(trials::reaches))
         .route("/v1/doctor/compiler", get(trials::compiler))
