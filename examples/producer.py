@@ -83,7 +83,9 @@ def main(url, chain, count):
         while (status := gateway.call("block", id=block, wait_ms=30_000))["waiting_for"]:
             print(f"block {status['number']} waits for {status['waiting_for']}", file=sys.stderr)
         if status["stage"] != "final":
-            sys.exit(f"block {status['number']} is {status['stage']}: {status['reason']}")
+            # Only a lost bundle may go on another parent. Any other can still become final on its own.
+            parent = "the chain's tip" if "lost_to" in status else status["parent"]
+            sys.exit(f"block {status['number']} is {status['stage']}: {status['reason']}; post it again on {parent}")
         print(json.dumps(gateway.call("proof", id=block)))
 
 

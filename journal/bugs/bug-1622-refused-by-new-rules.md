@@ -1,6 +1,8 @@
 # Bug 1622: A standby refused a bundle that then became final
 
-**Fixed in part.** A review of the gateway's fixes found it by reading. One gateway had a block stored and died. After a stricter upgrade, the repeat at a standby got 413 or 422, and the block became final under the outgoing rules.
+**Fixed,** by changing what a refusal says: [only `lost_to` frees a body](../decisions/gateway/final-or-lost.md). A standby can still give 413 or 422 to a body that then becomes final, and the manual has the team keep its parent.
+
+A review of the gateway's fixes found it by reading. One gateway had a block stored and died. After a stricter upgrade, the repeat at a standby got 413 or 422, and the block became final under the outgoing rules.
 
 **The cause.** A gateway read the lists of held blocks only at its start.
 
@@ -9,7 +11,7 @@ To sign under the outgoing rules instead would undo the upgrade. `a_stored_block
 
 **What has no fix.** A block that is only in the other gateway's queue cannot be seen. Only one child of a parent is final, so a team that posts its replacement on the same parent is safe.
 To answer 500 or 410 whenever outgoing rules cover the number would not do. They end only with the next block, so a team that repeats as the manual says would never get past a bundle that is truly invalid.
-`a_body_in_another_gateways_queue_is_not_refused` is expected to fail.
+`a_refusal_by_new_limits_frees_no_body_that_another_gateway_has` plays that to its end.
 
 **The cost.** Such a refusal takes a list from a quorum, and is 503 if none comes within 5 s.
 

@@ -9,3 +9,5 @@ On a chain with mail, such bytes may still be a body. `/prepare` now gives that 
 `Client::is_twin` had the same mistake, and now goes by the winner's header. No test shows that part.
 
 **The test** is the case `rival_like_an_envelope`, which failed before. **The cost** is a fetch of the rules for such a post.
+
+**Since [bug 2323](bug-2323-lost-after-an-undone-upgrade.md),** such a post always gets `wrong-mail`, and `/prepare` then calls it lost.

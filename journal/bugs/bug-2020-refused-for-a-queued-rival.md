@@ -1,6 +1,8 @@
 # Bug 2020: A body got `wrong-parent` for a rival that was only queued, and became final
 
-**Fixed in part.** The check of the clients' record at a33eabe7 found it. Two gateways had siblings queued, and the repeat of one reached the other gateway. It got 409, so its team sent it again on the tip, and it was final twice.
+**Fixed,** by [calling a post lost only for a final block](../decisions/gateway/final-or-lost.md). That replaces the first fix, which this page describes.
+
+The check of the clients' record at a33eabe7 found it. Two gateways had siblings queued, and the repeat of one reached the other gateway. It got 409, so its team sent it again on the tip, and it was final twice.
 
 **The cause.** Any child of the parent refused a post for good, although one that is not included can lose.
 
@@ -16,4 +18,4 @@
 
 **The cost.** A `wrong-parent` is decided twice, and can take 5 s and a list longer. A post with `current=false` is spared that, since it claims to be the only producer's.
 
-**What is left** is a body that has not left another gateway, while its rival stays unincluded for 5 s. Nobody can see it, as in [bug 1622](bug-1622-refused-by-new-rules.md). The case `queued_behind_a_rival` is expected to fail.
+**What was left** was a body that has not left another gateway, while its rival stays unincluded for 5 s. Nobody can see it, as in [bug 1622](bug-1622-refused-by-new-rules.md). The case `queued_behind_a_rival` shows that, and `body_is_final_once` its cost.

@@ -1,11 +1,11 @@
 # Bug 2022: In an outage, a repeat got 200 with a stage that was out of date
 
-**Fixed in part.** The check of the clients' record at a33eabe7 found it. A gateway that could reach no validator said that a final block was `received`, and waited for two backers.
+**Fixed.** The check of the clients' record at a33eabe7 found it. A gateway that could reach no validator said that a final block was `received`, and waited for two backers.
 
 **The cause.** A repeat of a queued block gets 200 without a current look, since the block is on disk whatever has become of it.
 
 **The fix.** Its `waiting_for` now says that the validators do not answer, and that it may have come further. That costs nothing.
 
-**What is left** is the `stage` itself. There is none for "unknown", and 500 would withhold the one thing that is certain, that the block is taken. The tests of repeats in an outage demand that 200.
+**The stage** is then a lower bound, and the status says so to programs, with `at_least`. There is no stage for "unknown", and 500 would withhold the one thing that is certain, that the block is taken.
 
-**The test** is the case `repeat_in_the_dark`. Its assertion on the words failed before. It is expected to fail for the stage.
+**The test** is the case `repeat_in_the_dark`.

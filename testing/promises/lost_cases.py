@@ -5,9 +5,10 @@ import threading
 from typing import Any
 
 from failover_cases import CONTROL, standby_of
+from kept_mail_cases import begin
 from net import Net, Server, at_once
 from order_cases import behind_proxies
-from postman import ZERO, until
+from postman import POSTMAN, ZERO, until
 from registry import case
 
 PAYMENT = b"\0\0pay 100"
@@ -78,3 +79,25 @@ def body_is_final_once(net: Net) -> bool:
 
     print("times that each chain's payment is final:", counts := at_once(team, list(zip(pairs, firsts, strict=True))))
     return bool(counts == [1] * len(pairs))
+
+
+@case("landing")
+def submit_on_a_parent(net: Net) -> bool:
+    """`lattice submit --parent` can be repeated, also with another time, and calls only another body lost (bug 2322)."""
+    begin(net, 86400)
+    for chain, module in ("plain", net.module(1)), ("mail", POSTMAN):
+        net.register(chain, module=module)
+
+        def submit(body: bytes, parent: str, *options: object, chain: str = chain) -> Any:
+            (net.folder / "body").write_bytes(body)
+            return net.cli("submit", chain, "body", "--key", "a.key", "--parent", parent, *options)
+
+        first = submit(PAYMENT, ZERO)["got"]["id"]
+        second = submit(PAYMENT, first)["got"]["id"]
+        assert [submit(PAYMENT, it, "--cpu-ms", 90)["got"]["id"] for it in (ZERO, first)] == [first, second]
+        rival = submit(b"\0\0another", first)
+        assert rival["code"] == 1 and "it lost to" in rival["said"] and second in rival["said"], rival
+        stranger = submit(PAYMENT, "1" * 64)
+        assert stranger["code"] == 1 and "it lost to" not in stranger["said"], stranger
+        assert net.ask(net.v[0], f"/v1/chains/{chain}")["got"]["included"]["id"] == second
+    return True

@@ -87,17 +87,20 @@ def new_chain_old_silence(net: Net) -> bool:
 
 @case("landing")
 def rival_like_an_envelope(net: Net) -> bool:
-    """On a chain without mail, a rival that looks like an envelope around the winner is only a rival (bug 1882)."""
+    """On a chain without mail, a rival that looks like an envelope around the winner learns that it is lost (bugs 1882, 2323)."""
     begin(net, 86400)
     bank, notary = Chain(net, "bank", ""), Chain(net, "notary", "", module=net.module(1))
-    parent = notary.make(b"\0\0pay")["parent"]
+    parent, winner = ZERO, notary.make(b"\0\0pay")["id"]
     rival = bank.insist("/prepare", b"\0\0pay").body
-    notary.insist(f"/blocks?parent={parent}", rival, 409, "wrong-parent")
-    # With mail it may be the winner's body. A team whose body it is hears the truth at its next step.
-    update(net, "upgrade", "notary", POSTMAN, "--key", "owner.key")
-    until("it has the new rules", lambda: notary.insist("/prepare", b"body").body != b"body")
-    notary.insist(f"/blocks?parent={parent}", rival, 409, "wrong-mail")
-    return bool(notary.insist(f"/prepare?parent={parent}", rival, 409, "wrong-parent"))
+    # It may be the winner's body, prepared under an upgrade that was undone. The next step tells, for either team.
+    for module in POSTMAN, None:
+        assert "lost_to" not in notary.insist(f"/blocks?parent={parent}", rival, 409, "wrong-mail").json()
+        notary.insist(f"/prepare?parent={parent}", rival, 409, "wrong-parent")
+        assert queue(notary, parent, b"\0\0pay") == winner
+        if module:
+            update(net, "upgrade", "notary", module, "--key", "owner.key")
+            until("it has the new rules", lambda: notary.insist("/prepare", b"body").body != b"body")
+    return True
 
 
 @case("landing")

@@ -3,15 +3,12 @@
 //! The chunk root follows from the number of validators, and the id from the chunk root. So such a
 //! block may become final as its *twin*: the same bundle on the same parent, or on that parent's twin,
 //! under another id. A team that took its block for lost would send the contents again.
-//! A repeat that was signed with other rules, time or parts is a twin too, within one epoch.
 
 use crate::{
     Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
 };
-use bytes::Bytes;
-use lattice_mail::Opened;
 use lattice_protocol::{
-    BlockId, ChainName, Header, Line, Mail, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
+    BlockId, ChainName, Header, Line, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,38 +20,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// At most so many, if they are silent.
 const ASKED: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-
-/// Whether they have the same body at the same number, and so are one block to their producer, whatever
-/// rules, time, parts or envelope each has. `None` if only a bundle can tell. Nothing else may call them
-/// rivals, unless their parents are: twins can start from different heads, and leave different ones.
-pub(crate) fn have_one_body(one: &Header, other: &Header, may_span_epochs: bool) -> Option<bool> {
-    let run = |it: &Header| (it.parent_head, it.rules, it.parts);
-    let has_other_result = run(one) == run(other) && one.head != other.head;
-    let has_its_size = one.bundle_bytes == other.bundle_bytes;
-    match (&one.mail, &other.mail) {
-        _ if (&one.chain, one.number) != (&other.chain, other.number) => Some(false),
-        (Some(one), Some(other)) => Some(one.body == other.body),
-        // One of them has another bundle, or is invalid.
-        (None, None) if has_other_result => Some(false),
-        _ if has_its_size && one.chunk_root == other.chunk_root => Some(true),
-        (None, None) if !(has_its_size && may_span_epochs) => Some(false),
-        _ => None,
-    }
-}
-
-/// Whether the block of `header` has this bundle, or its body. Either may lack an envelope, and what
-/// only looks like one is opened too.
-pub fn has_body(validator_set: &ValidatorSet, header: &Header, bundle: &Bytes) -> bool {
-    let body = Opened::new(bundle).ok().map(|it| it.body);
-    body.iter().chain([bundle]).any(|it| is_body(validator_set, header, it))
-}
-
-fn is_body(validator_set: &ValidatorSet, header: &Header, body: &Bytes) -> bool {
-    match &header.mail {
-        Some(mail) => mail.body == Mail::hash_of(body),
-        None => describes(validator_set, header, body),
-    }
-}
 
 /// The header that `old` has in the epoch of `validator_set`, on `parent`.
 pub fn twin(validator_set: &ValidatorSet, old: &Header, parent: Tip, bundle: &[u8]) -> Header {
@@ -74,7 +39,7 @@ pub struct Crossing {
     asking: Client,
     has_chain: bool,
     final_number: u64,
-    /// Blocks that are known to have lost their numbers to rivals.
+    /// Blocks that are known to have lost their numbers to rivals. Those with lines need no such record.
     losers: BTreeSet<BlockId>,
     /// Of the blocks that have crossed, by their new ids. Those of versions 1 to 3 come without.
     lines: BTreeMap<BlockId, Line>,
@@ -83,27 +48,6 @@ pub struct Crossing {
 }
 
 impl Client {
-    /// Whether the final block of `proof` is the twin of `header`. If it may be, its bundle is fetched.
-    /// That one is owed, while the closing may have cut the spreading of the other short.
-    pub async fn is_twin(&self, header: &Header, proof: &Proof) -> Result<bool, Error> {
-        let (winner, header) = (&proof.header, header.clone());
-        if let Some(has_it) = have_one_body(&header, winner, !proof.links.is_empty()) {
-            return Ok(has_it && *winner != header);
-        }
-        let (bundle, validator_set) =
-            (self.bundle(winner.id()).await?, self.validator_set().clone());
-        let has_it = if winner.mail.is_some() { has_body } else { is_body };
-        Ok(blocking(move || has_it(&validator_set, &header, &bundle)).await)
-    }
-
-    /// Whether the final block of `proof` is known to be a rival of block `id`, and not its twin.
-    pub(crate) async fn has_lost(&self, id: BlockId, proof: &Proof) -> bool {
-        let Ok(header) = self.hasty().header_of(id).await else { return false };
-        (&header.chain, header.number) == (&proof.header.chain, proof.header.number)
-            && header != proof.header
-            && Box::pin(self.is_twin(&header, proof)).await == Ok(false)
-    }
-
     /// Waits until the chain is in this epoch, or in a later one. Nothing of it is pending in earlier ones then.
     pub async fn wait_arrival(self, chain: &ChainName) -> Crossing {
         tokio::select! {
@@ -157,7 +101,10 @@ impl Client {
         loop {
             let chain = &draft.header.body.chain;
             let mut crossing = tokio::select! {
-                ending = client.deliver(&draft, &on_progress) => return ending,
+                ending = client.deliver(&draft, &on_progress) => return match ending {
+                    Err(Undelivered::Twin(proof)) => Ok(*proof),
+                    ending => ending,
+                },
                 crossing = async { client.wait_successor().await.wait_arrival(chain).await } => crossing,
             };
             draft = crossing.sign_again(key, draft).await;
@@ -196,7 +143,7 @@ impl Crossing {
             // The parent's twin is unknown if its proof has expired, or its file is lost.
             let may_share_parent = [old.parent, parent].contains(&winner.parent)
                 || old.parent_head == winner.parent_head && !self.losers.contains(&old.parent);
-            let is_alike = may_share_parent && have_one_body(&old, &winner, true) != Some(false);
+            let is_alike = if old.is_old() { may_share_parent } else { old.line == winner.line };
             let is_twin = move |it: &Header| is_alike && describes(&validator_set, it, &bundle);
             let twin = blocking(move || Some(winner).filter(is_twin)).await;
             self.losers.extend(twin.is_none().then(|| old.id()));

@@ -4,7 +4,7 @@ use super::{
     Disk, DiskError, Gateway,
     crossing::Twins,
     ledger::{Ledger, disk_fails, terms_are_old},
-    parents::doubt,
+    parents::{doubt, follows},
     repeats::in_doubt,
     rivals::{has_another_head, kept_out_by, leads_elsewhere, parent_failed},
     twins::{Fate, post_again_after},
@@ -260,20 +260,18 @@ impl Gateway {
         let (validator_set, header) = (self.client.validator_set().clone(), child.header.clone());
         let bundle = post.bundle.clone();
         self.restore_mail(&child, &bundle).await?;
-        let compare = move || match post.repeats(&validator_set, &header) {
-            true => (true, true, true),
-            false => (
-                describes(&validator_set, &header, &post.bundle),
-                post.stands_for(&validator_set, &header),
-                has_body(&validator_set, &header, &post.bundle),
-            ),
+        // A rival costs one hash, and only a repeat is encoded.
+        let compare = move || {
+            let has_its_body = has_body(&validator_set, &header, &post.bundle);
+            let has_its_bundle = has_its_body && describes(&validator_set, &header, &post.bundle);
+            let is_same = match has_its_bundle {
+                true => post.head.is_none_or(|head| head == header.head),
+                false => has_its_body && post.stands_for(&validator_set, &header),
+            };
+            (has_its_bundle, is_same, has_its_body)
         };
         let (has_its_bundle, is_same, has_its_body) = blocking(compare).await;
-        let has_its_body = has_its_body
-            && (has_its_bundle
-                || child.header.mail.is_some()
-                || self.may_be_prepared(terms, child.number).await?);
-        if child.parent != parent.id && (has_its_bundle || has_its_body) {
+        if has_its_body && !follows(&child, parent) {
             return Err(self.unless_a_twin(parent).await);
         }
         if is_same {
@@ -292,6 +290,7 @@ impl Gateway {
         }
         Err(match (has_its_bundle, has_its_body) {
             (true, _) => has_another_head(&child),
+            // Even without mail, since an upgrade to it may have been undone. `/prepare` then tells.
             (false, true) => has_another_envelope(&child.header),
             (false, false) => kept_out_by(&child),
         })

@@ -107,14 +107,13 @@ impl Gateway {
     /// A block is no orphan if its ancestor has only lost to its own twin. Its bundle can still follow.
     async fn end_by_ancestors(&self, header: &Header, why: Undelivered) -> Undelivered {
         match why {
+            Undelivered::Lost { .. } if self.ledger.borrow().may_have_guessed(header) => {
+                return Undelivered::Undetermined(
+                    "an ancestor may be final under another id".into(),
+                );
+            }
             Undelivered::Orphaned => {}
             Undelivered::Undetermined(_) if header.number > self.ledger.borrow().final_number() => {
-            }
-            // The winning line may only have the same body at its number.
-            Undelivered::Undetermined(_) => {
-                let fate = tokio::time::timeout(RETRY, self.fate(header.id())).await;
-                let has_lost = matches!(fate, Ok(Ok(Some(Fate::Lost(_) | Fate::Failed))));
-                return if has_lost { Undelivered::Orphaned } else { why };
             }
             _ => return why,
         }
@@ -125,7 +124,8 @@ impl Gateway {
                 Ok(Some(Fate::Twin(number))) => return behind_a_twin(number),
                 Err(problem) if problem.code.is_passing() => tokio::time::sleep(RETRY).await,
                 Err(problem) => return Undelivered::Undetermined(problem.detail),
-                Ok(Some(Fate::Lost(_) | Fate::Failed)) => return Undelivered::Orphaned,
+                Ok(Some(Fate::Lost(to))) => return Undelivered::Lost { to, is_sibling: false },
+                Ok(Some(Fate::Failed)) => return Undelivered::Orphaned,
                 Ok(_) => return why,
             }
         }
@@ -150,6 +150,9 @@ impl Gateway {
         let (block, number) = (header.id(), header.number);
         tracing::warn!(target: "lattice::block", %block, number, %why, "ended without a proof");
         let _writing = self.writing.lock().await;
+        if let Undelivered::Twin(proof) = &why {
+            self.noted(Proof::clone(proof));
+        }
         let mut family = vec![own_end(header, &why)];
         // If a block of its number is final, it may be this one, so each child has its own end.
         if family[0].stage != Stage::Expired || number > self.ledger.borrow().final_number() {
@@ -171,7 +174,9 @@ impl Gateway {
             self.give_up_damaged(number + 1).await;
         }
         let forgotten = self.change(|ledger| ledger.bury(&family));
-        family.into_iter().for_each(|status| drop(self.stages.send(status)));
+        // A twin has the event of every final block.
+        let news = family.into_iter().filter(|_| !matches!(why, Undelivered::Twin(_)));
+        news.for_each(|status| drop(self.stages.send(status)));
         self.insist(forgotten, |disk, all| all.iter().try_for_each(|old| disk.forget(&old.header)))
             .await;
         self.start_deliveries(None);
@@ -278,6 +283,13 @@ pub(super) fn is_doomed(status: &BlockStatus) -> bool {
 
 pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
     match why {
+        Undelivered::Lost { to, is_sibling } => {
+            let status = match is_sibling {
+                true => ended(header, Stage::Refused, format!("it lost to its sibling {to}")),
+                false => BlockStatus::new(header, Stage::Orphaned),
+            };
+            BlockStatus { lost_to: Some(*to), ..status }
+        }
         Undelivered::Refused(reason) => ended(header, Stage::Refused, reason.clone()),
         // The record outlives these terms, and other gateways have other keys.
         Undelivered::RefusedByTerms(reason) | Undelivered::UnknownSigner(reason) => {
@@ -287,7 +299,8 @@ pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::Invalid => BlockStatus::new(header, Stage::Invalid),
         Undelivered::Lapsed => BlockStatus::lapsed(header),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
-        Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+        // Readers are given the twin, for as long as its proof can be had.
+        Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
             BlockStatus::new(header, Stage::Expired)
         }
     }
@@ -302,7 +315,10 @@ fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::TooSlow(_) => {
             ended(header, Stage::Dropped, "an ancestor is too slow for its backers".into())
         }
-        Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+        Undelivered::Lost { to, .. } => {
+            own_end(header, &Undelivered::Lost { to: *to, is_sibling: false })
+        }
+        Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
             BlockStatus::new(header, Stage::Expired)
         }
         _ => BlockStatus::new(header, Stage::Orphaned),

@@ -3,13 +3,13 @@
 //! A twin's id follows from its bundle. So if a file was lost, the block above it still names the old
 //! id. Once the twin is here, final, rebuilt or posted again, the blocks above are signed again on it.
 //!
-//! Nobody may have the lost header. Then a block counts as its twin if it leaves the same head and
-//! mailbox, since its child's run can tell no difference.
+//! The twin has the line that the block names. A block of version 3 names none, and nobody may have the
+//! lost header. Then any block will do that leaves the same head and mailbox, since no run can tell.
 
-use crate::{Gateway, Ledger, crossing::Twins};
-use lattice_client::{Client, Draft, blocking, describes};
+use crate::{Gateway, Ledger, crossing::Twins, ledger::Alive};
+use lattice_client::{Client, Draft, begins_a_line, blocking, has_body};
 use lattice_http::{Problem, wire::Stage};
-use lattice_protocol::{BlockId, Digest, Header, SignedHeader, Tip};
+use lattice_protocol::{Digest, Header, SignedHeader, Tip};
 use std::{
     convert::Infallible,
     sync::Arc,
@@ -42,7 +42,10 @@ impl Ledger {
 
     pub(super) fn has_loose_child_for(&self, parent: &Header) -> bool {
         let child = self.alive.get(&(parent.number + 1));
-        child.is_some_and(|it| self.loose.contains(&it.id) && starts_after(&it.header, parent))
+        child.filter(|it| self.loose.contains(&it.id)).is_some_and(|Alive { header, .. }| {
+            let may_be_guessed = begins_a_line(header) || self.may_have_guessed(header);
+            starts_after(header, parent) && (header.parent_line == parent.line || may_be_guessed)
+        })
     }
 
     /// A loose block, and what may be its parent's twin.
@@ -82,7 +85,7 @@ impl Gateway {
     async fn graft(self: &Arc<Self>, block: &Header, parent: Tip) -> Result<(), Problem> {
         let (id, own) = (block.id(), block.clone());
         if !starts_after(block, &self.header_of(parent).await?)
-            || self.is_twin_of(&self.client, block.parent, parent).await? == Some(false)
+            || self.is_parents_twin(&self.client, block, parent).await? == Some(false)
         {
             self.change(|ledger| ledger.loose.remove(&id));
             return Ok(());
@@ -113,23 +116,26 @@ impl Gateway {
         Ok(())
     }
 
-    /// Whether `twin` has the bundle of the block `old`, if anybody still knows. One that was included
-    /// has ended there with its descendants, and its team may have sent their contents again.
-    pub(super) async fn is_twin_of(
+    /// Whether `twin` is that of the parent of `child`, if anybody still knows. A parent that was included
+    /// has ended there with its descendants, and its team may have replaced them.
+    pub(super) async fn is_parents_twin(
         &self,
         client: &Client,
-        old: BlockId,
+        child: &Header,
         twin: Tip,
     ) -> Result<Option<bool>, Problem> {
-        if self.twin_of(old) == twin.id {
+        if self.twin_of(child.parent) == twin.id {
             return Ok(Some(true));
         }
-        let Some(old) = if_known(client.block(old).await)? else { return Ok(None) };
-        if old.stage >= Stage::Included {
+        let old = if_known(client.block(child.parent).await)?;
+        if old.as_ref().is_some_and(|old| old.stage >= Stage::Included) {
             return Ok(Some(false));
+        } else if !begins_a_line(child) {
+            return Ok(Some(child.parent_line == twin.line));
         }
+        let Some(old) = old else { return Ok(None) };
         let Some(bundle) = if_known(self.bundle_of(twin.id).await)? else { return Ok(None) };
         let validator_set = self.client.validator_set().clone();
-        Ok(Some(blocking(move || describes(&validator_set, &old.header, &bundle)).await))
+        Ok(Some(blocking(move || has_body(&validator_set, &old.header, &bundle)).await))
     }
 }

@@ -12,9 +12,15 @@ use lattice_http::{
     wire::{BlockStatus, ChainInfo, Stage},
 };
 use lattice_protocol::{BlockId, Head, Tip};
+use tokio::time::timeout;
 
 pub(super) fn doubt() -> Problem {
     Code::Unavailable.because("the log has a rival of a block handed in here")
+}
+
+/// Whether `child` is on `parent` or its twin. The line of a chain's origin may not be known.
+pub(super) fn follows(child: &BlockStatus, parent: Tip) -> bool {
+    child.parent == parent.id || child.header.parent_line == parent.line
 }
 
 impl Gateway {
@@ -39,6 +45,11 @@ impl Gateway {
         if id == BlockId::ZERO {
             // The chain has begun, so this can only be a repeat, and the head is not needed.
             return Ok(Tip::start(0, id, Head::ZERO));
+        }
+        if known.is_none()
+            && let Ok(Some(archived)) = self.kept_header_of(id).await
+        {
+            return Ok(archived.tip());
         }
         let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
         let status = match known {
@@ -66,22 +77,33 @@ impl Gateway {
                 Err(error) => return self.parent_of_mailbox(id).await.ok_or(error.into()),
             },
         };
-        if let Some(twin) = self.final_twin(&status).await? {
+        if status.chain == self.chain {
+            self.in_place_of(status, finalized).await
+        } else {
+            Err(unknown())
+        }
+    }
+
+    /// What a child of this block is to extend.
+    async fn in_place_of(&self, block: BlockStatus, finalized: Tip) -> Result<Tip, Problem> {
+        if let Some(winner) = block.lost_to {
+            return Err(leads_elsewhere(winner));
+        } else if let Some(twin) = self.final_twin(&block).await? {
             return Ok(twin.header.tip());
         }
-        match status.stage {
-            _ if status.chain != self.chain => Err(unknown()),
-            dead if dead.is_dead() => {
-                Err(match tokio::time::timeout(DENIAL_TIME, self.fate(id)).await {
-                    Ok(Ok(Some(Fate::Lost(winner)))) => leads_elsewhere(winner),
-                    _ => parent_failed(&format!("is {dead}")),
-                })
+        match block.stage {
+            dead if dead.is_dead() => match timeout(DENIAL_TIME, self.fate(block.id)).await {
+                Ok(Ok(Some(Fate::Lost(winner)))) => Err(leads_elsewhere(winner)),
+                Ok(Ok(Some(Fate::Twin(number)))) if number == block.number => {
+                    Ok(self.due_proof(number).await?.header.tip())
+                }
+                _ => Err(parent_failed(&format!("is {dead}"))),
+            },
+            // It is not the final tip, since that is looked for first.
+            Stage::Expired if block.number >= finalized.number => {
+                Err(self.unless_a_twin(block.header.tip()).await)
             }
-            // The final tip was looked for above.
-            Stage::Expired if status.number >= finalized.number => {
-                Err(self.unless_a_twin(status.header.tip()).await)
-            }
-            _ => Ok(status.header.tip()),
+            _ => Ok(block.header.tip()),
         }
     }
 
@@ -95,7 +117,13 @@ impl Gateway {
         };
         // An old disk may have a loser alive at a number that is final.
         if number <= final_number {
-            return Ok(Some(BlockStatus::ruled(&self.due_proof(number).await?)));
+            let header = match self.due_proof(number).await {
+                Err(gone) if gone.code == Code::Expired => {
+                    self.kept_header_at(&self.chain, number).await?.ok_or(gone)?
+                }
+                proof => proof?.header,
+            };
+            return Ok(Some(BlockStatus::new(&header, Stage::Final)));
         }
         if alive.is_some() {
             return Ok(alive);

@@ -108,12 +108,11 @@ impl Gateway {
         post: Post,
     ) -> Result<BlockStatus, Problem> {
         let Some(parent) = post.parent else { return Err(problem) };
+        // That answer has met the child already, and has the team keep its parent.
+        let is_contested = problem.code == Code::Contested;
         let (mut children, mut may_lack_child) = {
             let ledger = self.ledger.borrow();
-            (
-                ledger.taken_children(parent),
-                problem.rival.is_none() && ledger.may_lack_first_try(&post),
-            )
+            (ledger.taken_children(parent), ledger.may_lack_first_try(&post))
         };
         // A queued block may hide its included rival.
         let next = self.ledger.borrow().final_number() + 1;
@@ -127,13 +126,15 @@ impl Gateway {
         }
         let validator_set = self.client.validator_set().clone();
         let compare = move |child: Header| {
+            has_body(&validator_set, &child, &post.bundle).then_some(())?;
             let is_same =
                 post.repeats(&validator_set, &child) || post.stands_for(&validator_set, &child);
-            (is_same || has_body(&validator_set, &child, &post.bundle)).then_some((child, is_same))
+            Some((child, is_same))
         };
         let child = match blocking(move || children.into_iter().find_map(compare)).await {
             Some((child, true)) => child,
             None if !may_lack_child => return Err(problem),
+            _ if is_contested => return Err(problem),
             _ => return Err(in_doubt(&problem, parent)),
         };
         let header = child.clone();

@@ -1,16 +1,15 @@
 //! Whether a block, or its ancestor, is final under another id.
 //!
-//! A team would pay twice on a false "it has lost". So every such answer to a post, a reader or a
-//! delivery asks here first, and an error claims nothing. A gateway that has lost its disk finds a
-//! twin only while that bundle and the old header are kept.
+//! Lines tell that, so all that is needed is the header behind an id. A team would pay twice on a
+//! false "it has lost", so every such answer asks here first, and an error claims nothing.
 
 use crate::{
-    Gateway,
+    Gateway, Ledger,
     grafts::if_known,
     questions::Care,
     rivals::{leads_elsewhere, parent_failed},
 };
-use lattice_client::Undelivered;
+use lattice_client::{Undelivered, begins_a_line};
 use lattice_http::{
     Code, Problem,
     wire::{BlockStatus, Stage},
@@ -46,6 +45,18 @@ fn may_have_a_twin(block: BlockId) -> Problem {
     Code::Expired.because(format!(
         "block {block} may be final under another id, and what would show that is no longer kept"
     ))
+}
+
+impl Ledger {
+    /// Whether an ancestor has come from version 3 without its parent. Its line was then guessed, and
+    /// so was this one.
+    pub(super) fn may_have_guessed(&self, header: &Header) -> bool {
+        let parent = |child: &BlockStatus| self.status(child.parent);
+        let first = std::iter::successors(self.status(header.parent), parent).last();
+        first.is_some_and(|it| {
+            begins_a_line(&it.header) && it.stage != Stage::Final && it.lost_to.is_none()
+        })
+    }
 }
 
 impl Gateway {
@@ -106,7 +117,7 @@ impl Gateway {
     pub(super) async fn fate(&self, id: BlockId) -> Result<Option<Fate>, Problem> {
         let mut has_failed = false;
         match self.fate_of_body(id, &mut has_failed).await {
-            Ok(Some(lost @ Fate::Lost(_))) => Ok(Some(lost)),
+            Ok(Some(fate @ (Fate::Lost(_) | Fate::Twin(_)))) => Ok(Some(fate)),
             _ if has_failed => Ok(Some(Fate::Failed)),
             fate => fate,
         }
@@ -121,15 +132,26 @@ impl Gateway {
         while id != tip.id {
             let Some(block) = self.any_status(id).await? else { return Ok(None) };
             *has_failed |= block.stage.is_dead() || self.ledger.borrow().flawed.contains(&id);
+            let header = &block.header;
             if block.number <= tip.number {
                 let Some(winner) = unless_expired(self.due_proof(block.number).await)? else {
                     return Ok(None);
                 };
-                return Ok(Some(match self.is_final_as(&block.header, &winner).await? {
+                return Ok(self.is_final_as(header, &winner.header).await?.map(|it| match it {
                     true if winner.ruling.block == id => Fate::Open,
                     true => Fate::Twin(block.number),
                     false => Fate::Lost(winner.ruling.block),
                 }));
+            }
+            // The parent's header may be gone, if it has lost.
+            if block.number == tip.number + 1 && block.parent != tip.id && !begins_a_line(header) {
+                let is_sure = !self.ledger.borrow().may_have_guessed(header);
+                let lost = is_sure.then_some(Fate::Lost(tip.id));
+                return Ok(if header.parent_line == tip.line {
+                    Some(Fate::Twin(tip.number))
+                } else {
+                    lost
+                });
             }
             id = block.parent;
         }
@@ -164,55 +186,22 @@ impl Gateway {
             _ => return Ok(None),
         };
         match unless_expired(proof)?.filter(|proof| proof.ruling.block != block.id) {
-            Some(proof) => Ok(self.is_final_as(&block.header, &proof).await?.then_some(proof)),
+            Some(proof) => {
+                let is_twin = self.is_final_as(&block.header, &proof.header).await?;
+                Ok((is_twin == Some(true)).then_some(proof))
+            }
             None => Ok(None),
         }
     }
 
-    /// Whether the final block of `winner` is `own` or its twin. The same bundle after another history is neither.
-    async fn is_final_as(&self, own: &Header, winner: &Proof) -> Result<bool, Problem> {
-        if *own == winner.header {
-            return Ok(true);
-        }
-        let turn = self.fetches.acquire().await;
-        let has_its_bundle = self.questions.client.is_twin(own, winner).await;
-        drop(turn);
-        if has_its_bundle == Ok(false) || !self.shares_parent(own, &winner.header).await? {
-            return Ok(false);
-        }
-        has_its_bundle.map_err(|error| {
-            if !error.is_lasting() {
-                return error.into();
-            }
-            let code = error.code().filter(|it| *it == Code::Expired).unwrap_or(Code::NoRecord);
-            let id = winner.ruling.block;
-            code.because(format!("the final block {id} may be its twin; its bundle is not kept"))
-        })
-    }
-
-    async fn shares_parent(&self, own: &Header, winner: &Header) -> Result<bool, Problem> {
-        if self.twin_of(own.parent) == winner.parent || own.parent == winner.parent {
-            return Ok(true);
-        }
-        let (has_its_start, known) =
-            (own.parent_head == winner.parent_head, self.ledger.borrow().status(own.parent));
-        let parent = if has_its_start { known } else { self.any_status(own.parent).await? };
-        match parent {
-            // With another number of validators, each step would fetch a bundle.
-            Some(parent)
-                if own.chunk_root == winner.chunk_root
-                    || own.mail.is_some()
-                    || !has_its_start
-                    || parent.stage.is_dead() =>
-            {
-                if let Some(proof) = unless_expired(self.due_proof(parent.number).await)? {
-                    return Box::pin(self.is_final_as(&parent.header, &proof)).await;
-                }
-            }
-            _ => {}
-        }
-        // From the same head its bundle has done the same. But twins may leave different heads too.
-        has_its_start.then_some(true).ok_or_else(|| may_have_a_twin(own.parent))
+    /// As [`lattice_client::Client::is_final_as`], with what the gateway knows of the parent.
+    async fn is_final_as(&self, own: &Header, winner: &Header) -> Result<Option<bool>, Problem> {
+        let has_crossed = own.is_old() && self.twin_of(own.parent) == winner.parent;
+        let own =
+            Header { parent: if has_crossed { winner.parent } else { own.parent }, ..own.clone() };
+        let _turn = if begins_a_line(&own) { Some(self.fetches.acquire().await) } else { None };
+        let is_same = self.questions.client.is_final_as(&own, winner).await?;
+        Ok(is_same.filter(|is_same| *is_same || !self.ledger.borrow().may_have_guessed(&own)))
     }
 
     /// Its stage may be old. Holders give a header even if too few validators can prove a stage.

@@ -138,6 +138,10 @@ pub struct BlockStatus {
     pub stored: bool,
     /// Why it is expired, dropped, refused, invalid or orphaned.
     pub reason: Option<String>,
+    /// The final block that has another body in its place, or in an ancestor's. No other status frees
+    /// its body for another parent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_to: Option<BlockId>,
     /// What must happen next, unless it has ended.
     pub waiting_for: Option<String>,
     /// The id is its hash.
@@ -147,7 +151,7 @@ pub struct BlockStatus {
     pub saved_ms: Option<u64>,
     /// Once it is included.
     pub timeline: Option<Timeline>,
-    /// The id that was asked about, if the block has got another with a change of the validators.
+    /// The id that was asked about, if the same body on the same line goes on under another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<BlockId>,
 }
@@ -164,6 +168,7 @@ impl BlockStatus {
             at_least: false,
             stored: (Stage::Saved..=Stage::Final).contains(&stage),
             reason: stage.reason().map(Into::into),
+            lost_to: None,
             waiting_for: stage.waiting_for().map(Into::into),
             header: header.clone(),
             saved_ms: None,

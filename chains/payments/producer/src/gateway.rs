@@ -86,7 +86,8 @@ impl Gateway {
     /// naming the head leaves the judging to the validators. Call [`crate::Store::write_down`] first.
     ///
     /// # Errors
-    /// [`Error::Refused`] if the block will never be final. After any other error it still may be.
+    /// [`Error::Refused`] if the block will never be final as it was signed. After any error, keep
+    /// `parent` until it has a final child, since another gateway may have the same body.
     pub async fn finalize(
         &self,
         parent: &Tip,

@@ -25,7 +25,10 @@ pub fn the_largest_block_becomes_final_and_comes_back(net: &Devnet, chain: &str)
         assert_eq!(status["stage"], "final");
         assert!(get(server, &format!("/v1/blocks/{id}/bundle")).bytes() == bundle);
         let tips = get(server, &format!("/v1/chains/{chain}")).json();
-        assert_eq!(tips["final"], json!({"number": 1, "id": id, "head": head}));
+        assert_eq!(
+            tips["final"],
+            json!({"number": 1, "id": id, "head": head, "line": block["header"]["line"]})
+        );
         assert_eq!(tips["included"], tips["final"]);
         let proof = get(server, &format!("/v1/blocks/{id}/proof")).bytes();
         assert_eq!(net.prints(&["verify", &net.file("largest.proof", &proof)]), id);
@@ -142,7 +145,8 @@ pub fn events_resume_at_any_server(net: &Devnet, chain: &str) {
     let send = |n: u8| post(gateway, chain, "", &[n]).json();
     let mut blocks: Vec<_> = (0..4).map(send).collect();
     let seen: Vec<_> = live.take(4).collect();
-    assert!(seen.iter().map(|event| &event.1["id"]).eq(blocks.iter().map(|block| &block["id"])));
+    let ids = seen.iter().map(|event| &event.1["id"]);
+    assert!(ids.eq(blocks.iter().map(|block| &block["id"])), "{seen:?}");
     for mut stream in stages {
         assert!(stream.any(|(id, status)| id.is_none() && status["stage"] == "included"));
     }

@@ -191,16 +191,17 @@ pub fn losers_and_their_children_end_rightly(net: &Devnet, chain: &str) {
         let [left, right] = ["left", "right"].map(|bundle| producer.draft(producer.origin, bundle));
         let [left_child, right_child] = [&left, &right].map(|p| producer.draft(p.tip(), "child"));
         let all = [&left, &left_child, &right, &right_child];
-        let mut endings = join_all(all.map(&deliver)).await;
+        let endings = join_all(all.map(&deliver)).await;
         let (winner, loser) = if endings[0].is_ok() { (0, 2) } else { (2, 0) };
         assert_eq!(endings[winner..winner + 2], [Ok(()), Ok(())]);
-        assert_eq!(endings[loser + 1], Err(Undelivered::Orphaned));
-        refused(endings.remove(loser), "sibling");
+        let lost = |to: &Draft, is_sibling| Err(Undelivered::Lost { to: to.id(), is_sibling });
+        assert_eq!(endings[loser], lost(all[winner], true));
+        assert!([0, 1].map(|at| lost(all[winner + at], false)).contains(&endings[loser + 1]));
 
         // A client that never saw the parents must find out by proofs.
         let grandchild = producer.draft(all[loser + 1].tip(), "grandchild");
         let ending = producer.client().deliver(&grandchild, |_| ()).await;
-        assert_eq!(ending.map(drop), Err(Undelivered::Orphaned));
+        assert_eq!(ending.map(drop), lost(all[winner + 1], false));
         assert!(producer.client().deliver(all[winner], |_| ()).await.is_ok());
 
         let tip = all[winner + 1].tip();

@@ -4,8 +4,10 @@
 //! from a proof, from a check on this machine, or from `faulty + 1` validators.
 
 use super::{Ending, Undelivered};
-use crate::{Client, Code, Draft, Error, RunError, Runner, blocking, draft::describes};
-use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, ValidatorIndex};
+use crate::{
+    Client, Code, Draft, Error, RunError, Runner, begins_a_line, blocking, draft::describes,
+};
+use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, Tip, ValidatorIndex};
 
 /// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
 /// Nothing changes that of a block which has outlived its time or its letters' proofs.
@@ -46,33 +48,34 @@ impl Client {
     }
 
     /// The end of `header`, if it has one, given the verified proof of its chain's final block with its
-    /// number or with its parent's. That block's bundle is fetched if it may be a twin.
+    /// number or with its parent's.
     pub async fn end_by_final(
         &self,
         header: &Header,
         proof: Proof,
     ) -> Option<Result<Proof, Undelivered>> {
-        let end = against_final(header, proof.clone())?;
-        let has_lost = matches!(end, Err(Undelivered::Undetermined(_)))
-            && proof.header.number == header.number
-            && Box::pin(self.is_twin(header, &proof)).await == Ok(false);
-        Some(if has_lost { Err(lost_to(&proof.header, header)) } else { end })
+        let (winner, id) = (&proof.header, proof.ruling.block);
+        if winner == header {
+            return Some(Ok(proof));
+        } else if winner.number < header.number {
+            return after_final(header, winner.tip()).map(Err);
+        }
+        Some(Err(match Box::pin(self.is_final_as(header, winner)).await {
+            Ok(Some(true)) => Undelivered::Twin(proof.into()),
+            Ok(Some(false)) => {
+                Undelivered::Lost { to: id, is_sibling: winner.parent == header.parent }
+            }
+            _ => Undelivered::Undetermined(format!("the final block {id} may be its twin")),
+        }))
     }
 
     async fn by_parent(&self, header: &Header) -> Option<Undelivered> {
         let number = header.number.checked_sub(1).filter(|&number| number > 0)?;
         match self.hasty().final_block(&header.chain, number).await {
-            Ok(proof) => match against_final(header, proof.clone())?.err()? {
-                Undelivered::Undetermined(_) if self.has_lost(header.parent, &proof).await => {
-                    Some(Undelivered::Orphaned)
-                }
-                why => Some(why),
-            },
+            Ok(proof) => after_final(header, proof.header.tip()),
             Err(error) if error.code() == Some(Code::Expired) => {
                 let tip = self.polling().certain_chain(&header.chain).await.ok()?.finalized;
-                let why = "the chain's final tip is not its parent, and that proof has expired";
-                (tip.number == number && !header.extends(&tip))
-                    .then(|| Undelivered::Undetermined(why.into()))
+                after_final(header, tip).filter(|_| tip.number == number)
             }
             Err(_) => {
                 let proof = self.hasty().ruling(header.parent).await.ok()?;
@@ -161,81 +164,19 @@ pub(super) fn by_proof(proof: Proof) -> Ending {
     }
 }
 
-fn lost_to(winner: &Header, header: &Header) -> Undelivered {
-    if (winner.number, winner.parent) == (header.number, header.parent) {
-        Undelivered::Refused(format!("it lost to its sibling {}", winner.id()))
-    } else {
-        Undelivered::Orphaned
-    }
-}
-
-/// [`Client::end_by_final`], as far as headers tell.
-fn against_final(header: &Header, proof: Proof) -> Option<Result<Proof, Undelivered>> {
-    let (winner, id) = (&proof.header, proof.ruling.block);
-    let may_be_its_parents_twin =
-        winner.number < header.number && winner.head == header.parent_head;
-    let has_its_body = crate::twins::have_one_body(header, winner, !proof.links.is_empty());
-    let why = if winner == header {
-        return Some(Ok(proof));
-    } else if header.extends(&winner.tip()) {
+/// The end of `header`, if it has one, given the final block with its parent's number.
+fn after_final(header: &Header, tip: Tip) -> Option<Undelivered> {
+    let (parent, id) = (header.parent_tip(), tip.id);
+    Some(if parent == tip {
         return None;
-    } else if has_its_body == Some(true) {
-        // A refusal would have its producer send the contents again.
-        Undelivered::Undetermined(format!(
-            "the same body is final as {id}, with other rules, time, parts or messages"
-        ))
-    } else if has_its_body.is_none() {
-        Undelivered::Undetermined(format!("the final block {id} may be its twin"))
-    } else if !proof.links.is_empty() && may_be_its_parents_twin {
-        Undelivered::Undetermined(format!("the final block {id} may be its parent's twin"))
-    } else if id != header.parent {
-        lost_to(winner, header)
-    } else if proof.links.is_empty() {
-        Undelivered::Refused("it does not start from its parent's head".into())
-    } else {
+    } else if parent.id == id {
         // It may have crossed onto a twin that had other rules.
-        Undelivered::RefusedByTerms("its parent is final with another head".into())
-    };
-    Some(Err(why))
-}
-
-#[cfg(test)]
-#[test]
-fn a_block_is_not_refused_for_being_final_with_another_stated_time() {
-    let proof: Proof =
-        serde_json::from_str(include_str!("../../../../golden/release-1/proof.json")).unwrap();
-    let end = |header| against_final(&header, proof.clone()).unwrap().unwrap_err();
-    let restated = Header { cpu_ms: Some(5), ..proof.header.clone() };
-    let rival = Header { bundle_bytes: restated.bundle_bytes + 1, ..restated.clone() };
-    // Bug 1012.
-    let (rules, head) = (restated.chunk_root, lattice_protocol::Head::ZERO);
-    let upgraded = Header { rules, head, ..proof.header.clone() };
-    let other_bundle = Header { chunk_root: restated.rules, ..upgraded.clone() };
-    // Bug 1825.
-    let parted = Header { parts: 2.try_into().unwrap(), head, ..proof.header.clone() };
-    assert!(matches!(end(parted), Undelivered::Undetermined(_)));
-    assert!(matches!(end(upgraded), Undelivered::Undetermined(_)));
-    assert!(matches!(end(other_bundle), Undelivered::Refused(_)));
-    assert!(matches!(end(restated), Undelivered::Undetermined(_)));
-    assert!(matches!(end(rival), Undelivered::Refused(_)));
-}
-
-/// Bug 520.
-#[cfg(test)]
-#[test]
-fn a_block_is_not_orphaned_by_what_may_be_its_parents_twin() {
-    use lattice_protocol::{Head, Link};
-    let first: Proof =
-        serde_json::from_str(include_str!("../../../../golden/release-1/proof.json")).unwrap();
-    let (hash, left, came) = (first.genesis, Vec::new(), Vec::new());
-    let link =
-        Link { epoch: 2, predecessor: hash, rest: hash, opening: hash, left, came, closing: None };
-    let later = Proof { links: vec![link], ..first.clone() };
-    let (number, parent_head) = (first.header.number + 1, first.header.head);
-    let child = Header { number, parent_head, ..first.header.clone() };
-    let rivals_child = Header { parent_head: Head::ZERO, ..child.clone() };
-    let end = |header, proof: &Proof| against_final(header, proof.clone()).unwrap().unwrap_err();
-    assert!(matches!(end(&child, &later), Undelivered::Undetermined(_)));
-    assert!(matches!(end(&child, &first), Undelivered::Orphaned));
-    assert!(matches!(end(&rivals_child, &later), Undelivered::Orphaned));
+        Undelivered::RefusedByTerms("its parent is final with another head or line".into())
+    } else if parent.line == tip.line {
+        Undelivered::Undetermined(format!("its parent is final as {id}"))
+    } else if begins_a_line(header) {
+        Undelivered::Undetermined(format!("the final block {id} may be its parent's twin"))
+    } else {
+        Undelivered::Lost { to: id, is_sibling: false }
+    })
 }

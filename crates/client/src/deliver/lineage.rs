@@ -12,8 +12,10 @@ pub(crate) enum Fate {
     /// No delivery here is following it. It may be final.
     Unknown,
     RefusedByTerms,
-    /// It will never be final. Only this orphans its children.
+    /// It will never be final under its id. That orphans its children.
     Dead,
+    /// To this final block, and its children with it.
+    Lost(BlockId),
 }
 
 /// A block is remembered for as long as it, or a child, is being delivered.

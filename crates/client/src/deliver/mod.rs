@@ -28,11 +28,20 @@ pub enum Progress {
     Stored(Candidate),
 }
 
-/// Why a delivery ended without a finality proof. A team pays twice on a false refusal, so each end
-/// rests on a verified proof, a check on this machine or the word of a third and one, or claims nothing.
+/// Why a delivery ended without a finality proof of its id. Each end rests on a verified proof, a check
+/// on this machine or the word of a third and one, or claims nothing.
+///
+/// Only [`Lost`](Self::Lost) frees the body for another parent. After any other end a twin may be final,
+/// or become so: the same body on the same parent, signed with other rules, time, parts or messages.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Undelivered {
-    /// It will never be final: it failed a check on this machine, or a sibling is final.
+    /// The final block `to` has another body in its place, or in an ancestor's.
+    #[error("refused: it lost to {} {to}", if *is_sibling { "its sibling" } else { "the final block" })]
+    Lost { to: BlockId, is_sibling: bool },
+    /// Its body is final in its place, under the id in this verified proof.
+    #[error("it is final as {}", .0.ruling.block)]
+    Twin(Box<Proof>),
+    /// It will never be final under this id, since it failed a check on this machine.
     #[error("refused: {0}")]
     Refused(String),
     /// The chain's terms do not allow it. Only a later chain update can undo that.
@@ -49,8 +58,7 @@ pub enum Undelivered {
     /// It will never be final, valid or not. Its chain takes another block once it has been tried.
     #[error("{}", crate::wire::LAPSED)]
     Lapsed,
-    /// This claims nothing: the block may be final, or may become so. Look at the chain's tip
-    /// before sending its contents again.
+    /// This claims nothing: the block may be final, or may become so.
     #[error("it may or may not be final: {0}")]
     Undetermined(String),
     /// The proxies in front of its backers do not let it through. This claims nothing either.
@@ -85,7 +93,11 @@ impl Client {
             None => driver::run(self, draft, &own, parent.subscribe(), on_progress).await,
         };
         own.reach(match &ending {
-            Ok(_) | Err(Undelivered::Undetermined(_) | Undelivered::TurnedAway(_)) => Fate::Unknown,
+            Ok(_)
+            | Err(
+                Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_),
+            ) => Fate::Unknown,
+            Err(Undelivered::Lost { to, .. }) => Fate::Lost(*to),
             Err(
                 Undelivered::RefusedByTerms(_)
                 | Undelivered::UnknownSigner(_)

@@ -119,14 +119,18 @@ async fn final_blocks_are_not_called_refused_and_their_child_goes_on() {
 
 #[tokio::test]
 async fn the_gateway_carries_on_from_a_rival_whose_proof_has_expired() {
-    let gateway = Gateway::start().await;
-    let blocks = [gateway.post().await, gateway.post().await, gateway.post().await];
-    let rival = Tip { id: BlockId([7; 32]), ..blocks[0].header.tip() };
-    gateway.finalize(rival);
-    for block in &blocks {
-        assert_eq!(gateway.stage(block.id, 60_000).await, Stage::Expired);
+    // The tip's line still shows whether the later blocks can follow it.
+    for (body, later) in [("bundle", Stage::Dropped), ("another", Stage::Orphaned)] {
+        let gateway = Gateway::start().await;
+        let blocks = [gateway.post().await, gateway.post().await, gateway.post().await];
+        let line = blocks[0].header.parent_line.then(body.as_bytes());
+        let rival = Tip { id: BlockId([7; 32]), line, ..blocks[0].header.tip() };
+        gateway.finalize(rival);
+        for (block, stage) in blocks.iter().zip([Stage::Expired, later, later]) {
+            assert_eq!(gateway.stage(block.id, 60_000).await, stage);
+        }
+        assert_eq!(gateway.post().await.parent, rival.id);
     }
-    assert_eq!(gateway.post().await.parent, rival.id);
 }
 
 #[tokio::test]

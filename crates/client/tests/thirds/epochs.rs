@@ -77,9 +77,9 @@ async fn a_losers_child_is_orphaned_also_if_the_winner_has_the_same_head() {
     let ended = new.approve(serial);
     let proof = new.validator_set.linked(new.proof(&ended, 0));
     let twin = Header { cpu_ms: Some(5), ..proof.header.clone() };
-    let loser = Header { bundle_bytes: twin.bundle_bytes + 1, ..twin.clone() };
+    let loser = twin.clone().lined(twin.parent_line, b"another body");
     let info = ChainInfo { backers: vec![0, 1, 2], ..new.state.chain(&chain(0)).unwrap().info() };
-    let parents = [twin.clone(), loser.clone()];
+    let (parents, to) = ([twin.clone(), loser.clone()], proof.ruling.block);
     let urls = serve(Signing::of(&new), move |path, _| {
         match parents.iter().find(|it| path.ends_with(&it.id().to_string())) {
             Some(parent) => Json(BlockStatus::new(parent, Stage::Received)).into_response(),
@@ -100,5 +100,5 @@ async fn a_losers_child_is_orphaned_also_if_the_winner_has_the_same_head() {
         client.deliver(&draft, |_| ()).await.unwrap_err()
     };
     assert!(matches!(end(twin).await, Undelivered::Undetermined(_)));
-    assert_eq!(end(loser).await, Undelivered::Orphaned);
+    assert_eq!(end(loser).await, Undelivered::Lost { to, is_sibling: false });
 }

@@ -4,6 +4,7 @@ mod chain_updates;
 mod chains;
 mod epochs;
 mod lagging;
+mod lines;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]
 mod network;

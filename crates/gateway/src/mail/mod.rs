@@ -33,7 +33,7 @@ use std::{
     ops::{Range, RangeInclusive},
     path::Path,
     str::FromStr,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use store::{Origin, Store};
@@ -126,8 +126,6 @@ pub(super) struct Office {
     mailboxes: Mutex<VecDeque<(Digest, Mailbox)>>,
     /// Bodies are prepared one at a time.
     running: Arc<tokio::sync::Mutex<()>>,
-    /// Whether this run has given out an envelope.
-    has_prepared: AtomicBool,
     proving: tokio::sync::Mutex<()>,
     tallies: Mutex<tally::Tallies>,
     /// The senders whose letters fill their share, so that no more are fetched.

@@ -8,25 +8,10 @@ use lattice_client::{Runner, Work, blocking};
 use lattice_http::{Code, Problem, wire::ChainInfo};
 use lattice_mail::{Envelope, Flaw, Opened};
 use lattice_protocol::{Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
-use std::sync::atomic::Ordering::Relaxed;
 
 impl Gateway {
     async fn uses_mail(&self, terms: &ChainInfo, number: u64) -> Result<bool, Problem> {
         Ok(Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?))
-    }
-
-    /// Whether a bundle for this number may have an envelope, although the block there has none.
-    pub(crate) async fn may_be_prepared(
-        &self,
-        terms: &ChainInfo,
-        number: u64,
-    ) -> Result<bool, Problem> {
-        // The rules of final blocks are not kept.
-        let number = number.max(self.ledger.borrow().final_number() + 1);
-        // An upgrade to mail may have been undone since the bundle was prepared.
-        Ok(self.office.has_prepared.load(Relaxed)
-            || self.office.held.borrow().number > 0
-            || self.uses_mail(terms, number).await?)
     }
 
     /// The mail of a posted bundle, if it has any. A chain without mail may begin its bundles in any way.

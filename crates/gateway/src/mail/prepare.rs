@@ -1,7 +1,7 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::{Gateway, rivals::kept_out_by};
+use crate::{Gateway, parents::follows, rivals::kept_out_by};
 use axum::{
     Extension,
     body::Body,
@@ -9,14 +9,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use lattice_client::{Preparation, Prepared, Runner, blocking, describes};
+use lattice_client::{Preparation, Prepared, Runner, blocking, is_body};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::{BlockStatus, ChainInfo, Stage},
 };
-use lattice_mail::{Envelope, Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
-use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Mail, Tip};
+use lattice_mail::{Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
+use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use utoipa::IntoParams;
@@ -177,19 +177,14 @@ impl Gateway {
     ) -> Result<Made, Problem> {
         let (validator_set, header, own) =
             (self.client.validator_set().clone(), child.header.clone(), body.clone());
-        let is_another = move || match &header.mail {
-            Some(mail) => mail.body != Mail::hash_of(&own),
-            // Its post could be sent back here for ever.
-            None => Envelope::is_before(&own) && !describes(&validator_set, &header, &own),
-        };
-        if blocking(is_another).await {
+        if !blocking(move || is_body(&validator_set, &header, &own)).await {
             self.ledger.borrow().has_no_doomed_block()?;
             return Err(kept_out_by(&child));
         }
         if child.header.mail.is_none() {
             return Ok(Made { bundle: body, ..Made::default() });
         }
-        if child.parent != parent.id {
+        if !follows(&child, parent) {
             return Err(self.unless_a_twin(parent).await);
         }
         let bundle = self.bundle(child.id, caller).await?;
@@ -250,7 +245,6 @@ impl Gateway {
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
-        self.office.has_prepared.store(true, std::sync::atomic::Ordering::Relaxed);
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
         self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)

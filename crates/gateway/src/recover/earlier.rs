@@ -124,7 +124,7 @@ impl Gateway {
         // One that was included has ended there, and its team may have sent its contents again.
         let status = if_known(client.block(old.id()).await)?;
         if status.is_none_or(|it| it.stage >= Stage::Included)
-            || self.is_twin_of(&client, old.parent, parent).await? != Some(true)
+            || self.is_parents_twin(&client, old, parent).await? != Some(true)
         {
             return Ok(None);
         }

@@ -96,10 +96,11 @@ impl Gateway {
             let why = match end {
                 None => return Ok(status),
                 Some(Ok(proof)) => return Ok(BlockStatus::ruled(&proof)),
-                Some(Err(why @ Undelivered::Refused(_))) => why,
+                Some(Err(why @ Undelivered::Lost { .. })) => why,
                 Some(Err(why)) if number == header.number => why,
                 Some(Err(why)) => match self.fate(status.id).await {
-                    Ok(Some(Fate::Lost(_) | Fate::Failed)) => Undelivered::Orphaned,
+                    Ok(Some(Fate::Lost(to))) => Undelivered::Lost { to, is_sibling: false },
+                    Ok(Some(Fate::Failed)) => Undelivered::Orphaned,
                     // In a later epoch, its own twin follows without its team.
                     Ok(Some(Fate::Twin(number))) if is_first_epoch => behind_a_twin(number),
                     Ok(None) if is_first_epoch => why,
@@ -172,11 +173,10 @@ impl Gateway {
             });
             return Ok(true);
         }
-        if tip.number > terms.included.number && same.iter().any(|it| it.body.parent != parent) {
-            return Err(doubt(
-                "validators hold this body on what may be its parent's twin",
-                parent,
-            ));
+        let is_on_a_twin =
+            |it: &SignedHeader| it.body.parent != parent && it.body.parent_line == tip.line;
+        if tip.number > terms.included.number && same.iter().any(is_on_a_twin) {
+            return Err(doubt("validators hold this body on its parent's twin", parent));
         }
         Ok(false)
     }

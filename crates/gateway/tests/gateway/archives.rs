@@ -160,7 +160,7 @@ fn block_file(archive: &Path, proof: &Proof) -> PathBuf {
 }
 
 /// Writes an archive of the three blocks, with these bytes for their bundles.
-fn write_archive(archive: &Path, proofs: &[Proof], bundles: [&str; 3]) {
+pub fn write_archive(archive: &Path, proofs: &[Proof], bundles: [&str; 3]) {
     for (proof, bundle) in proofs.iter().zip(bundles) {
         let block = (block_file(archive, proof), format!("{}\n{bundle}", json!(proof.header)));
         let name = format!("final/0/{}.json", proof.header.number);

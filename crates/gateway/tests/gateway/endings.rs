@@ -7,7 +7,7 @@ use crate::{
 };
 use axum::{Json, response::IntoResponse};
 use lattice_client::Code;
-use lattice_protocol::{Entry, Head, Header};
+use lattice_protocol::{Entry, Header};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
@@ -20,7 +20,7 @@ async fn end_of_a_slow_block(wins: bool) -> String {
     let gateway = validators.gateway().await;
     let block = gateway.patiently("", "slow").await.1;
     let own: Header = serde_json::from_value(block["header"].clone()).unwrap();
-    let winner = if wins { own } else { Header { head: Head([1; 32]), ..own } };
+    let winner = if wins { own } else { own.clone().lined(own.parent_line, b"a rival") };
     let mut net = validators.net();
     net.step(&net.commitments_due());
     net.step(&[Entry::Candidate(Box::new(net.candidate(winner.clone())))]);

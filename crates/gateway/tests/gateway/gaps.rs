@@ -138,7 +138,9 @@ async fn a_queue_crosses_although_the_tips_own_file_is_lost() {
         }
         let crossed = json!({ &old: own[2].ruling.block }).to_string();
         fs::write(disk.path().join("twins.json"), crossed).unwrap();
-        own[1].header.head.0[0] = u8::from(!is_twin);
+        // The rival leaves the same head.
+        let Header { parent_line, .. } = own[1].header;
+        own[1].header.line = parent_line.then(if is_twin { b"b" } else { b"x" });
         let twins = twins_of(&validators, &own[..2]);
         keep_only(&validators, &twins);
         let gateway = validators.gateway_on(disk, None).await;

@@ -94,7 +94,9 @@ async fn nothing_is_built_on_a_queued_block_whose_sibling_is_saved() {
         });
         assert_eq!(gateway.patiently("", "next").await.1["parent"], saved.id().to_string());
         for (id, end) in [(own.id().to_string(), "refused"), (child, "orphaned")] {
-            assert_eq!(gateway.get(&format!("/v1/blocks/{id}")).await.1["stage"], end);
+            let (_, status) = gateway.get(&format!("/v1/blocks/{id}")).await;
+            assert_eq!(status["stage"], end);
+            assert_eq!(status["lost_to"], saved.id().to_string());
         }
     }
 }

@@ -23,6 +23,15 @@ pub fn twins_of(validators: &Validators, own: &[Proof]) -> Vec<Proof> {
     twins
 }
 
+/// Gives the first of the three blocks another body.
+fn after_a_rival(blocks: &mut [Proof]) {
+    let mut line = blocks[0].header.parent_line;
+    for (Proof { header, .. }, body) in blocks.iter_mut().zip(["a rival", "b", "c"]) {
+        *header = header.clone().lined(line, body.as_bytes());
+        line = header.line;
+    }
+}
+
 async fn stage_after(gateway: &Gateway, own: &Proof, before: &str) -> Value {
     let path = format!("/v1/blocks/{}", own.ruling.block);
     let is_new = |it: &Value| it["stage"].as_str().is_some_and(|stage| stage != before);
@@ -106,23 +115,6 @@ async fn a_block_that_gets_its_first_id_back_is_known_by_it() {
     assert_eq!(gateway.patiently(&format!("parent={id}"), "b").await.1["parent"], id);
 }
 
-/// Bug 1165.
-#[tokio::test]
-async fn the_same_body_in_another_envelope_is_a_twin() {
-    let client = Client::new(Validators::start(4).await.set.clone());
-    let proof: Proof =
-        serde_json::from_str(include_str!("../../../../golden/proofs/full.proof.json")).unwrap();
-    let mut repeat = Header { chunk_root: proof.genesis, ..proof.header.clone() };
-    repeat.mail.as_mut().unwrap().time_ms += 1;
-    assert!(client.is_twin(&repeat, &proof).await.unwrap());
-    // Bug 1580.
-    repeat.parent.0[0] ^= 1;
-    repeat.parent_head.0[0] ^= 1;
-    assert!(client.is_twin(&repeat, &proof).await.unwrap());
-    repeat.mail.as_mut().unwrap().body = proof.genesis;
-    assert!(!client.is_twin(&repeat, &proof).await.unwrap());
-}
-
 /// Bug 1180.
 #[tokio::test]
 async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
@@ -131,7 +123,7 @@ async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
         no(Code::WrongRules).filter(|_| matches!(path, ["hand-in" | "admission"]))
     });
     assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
-    own[0].header.bundle_bytes += 1;
+    after_a_rival(&mut own);
     keep_only(&validators, &twins_of(&validators, &own));
     let tip = async || gateway.get("/v1/chains/chain-0").await.1["final"]["number"].as_u64();
     until(async || tip().await.filter(|&number| number == 3)).await;
@@ -161,7 +153,7 @@ async fn a_repeat_on_a_queued_block_whose_twin_is_final_is_no_fork() {
 async fn a_losers_children_are_orphans_although_the_winning_line_has_their_bodies() {
     let (validators, gateway, _archive, own) = three_blocks().await;
     let mut line = own.clone();
-    line[0].header.bundle_bytes += 1;
+    after_a_rival(&mut line);
     let line = twins_of(&validators, &line);
     let (rival, tip) = (line[0].ruling.block.to_string(), line[2].header.tip());
     let path = format!("/v1/blocks/{rival}/proof");
@@ -185,6 +177,7 @@ async fn a_losers_children_are_orphans_although_the_winning_line_has_their_bodie
     until(async || metrics().await.filter(|it| it.contains("final_number 3\n"))).await;
     script(3);
     for child in &own[1..] {
-        assert_eq!(stage_after(&gateway, child, "received").await["stage"], "orphaned");
+        let status = stage_after(&gateway, child, "received").await;
+        assert!(status["stage"] == "orphaned" && status["lost_to"].is_string(), "{status}");
     }
 }
