@@ -15,8 +15,8 @@ The gateway cannot cure this alone: its backup looks like an intact disk, which 
 
 **The cost.** If a chain has ever retired a key, anybody can replay each of its stored blocks once after a holder's restart, at the price of one of the chain's tokens there. That ends with the block's inclusion.
 
-**What is left.** Holders keep no new signature if the backers lie.
-`a_backup_signs_no_sibling_of_a_block_whose_new_signature_liars_have_withheld` is expected to fail. Only an availability vote that names the signer would hold against liars, and that changes the protocol.
+**Lying backers** could still withhold the new signature. They asked the holders to vote again for the chunk that they had, and put the new header beside those votes.
+Version 4 ends that: [an availability vote names the producer's key](../decisions/gateway/votes-name-the-producer.md).
 
 **A try that failed.** At its start, the gateway signed and took up any listed block that it had itself dropped, since that is no thief's. The expected failure then passed.
 But a plain restart then took back a parent that it had called free, and `a_dropped_block_does_not_hold_its_gateway_up` failed. That needs no liar, so this was not kept.
@@ -26,3 +26,4 @@ But a plain restart then took back a parent that it had called free, and `a_drop
 - A block that got 200 and had not left the machine has no trace but the lost disk.
 - A block that only a retired key has signed looks the same as a thief's. To wait for it would let a thief stop the chain after the change of key.
 - If an old disk has one block queued, and a later disk had its sibling stored, both got 200 and only one can be final.
+- A holder that repairs the chunk of a block that is not included gets one signature with it, and a liar may give it the retired key's. It matters only if that befalls every honest holder in the gateway's quorum. This could be fixed, and was not.

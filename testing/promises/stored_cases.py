@@ -177,3 +177,19 @@ def stored_under_a_new_key(net: Net, restarts: bool = True) -> bool:
 def joined_under_a_new_key(net: Net) -> bool:
     """The same, while its backers still have it under the retired key (bug 1400)."""
     return stored_under_a_new_key(net, False)
+
+
+@case("long")
+def stored_under_two_keys(net: Net) -> bool:
+    """Two gateways with keys of their own post each block at once, and both hear that it is stored (bug 1400)."""
+    net.found()
+    net.register("a", "--burst", 1, interval_ms=2000)
+    update(net, "producers", "a", net.keys["a"], net.keys["b"], "--key", "owner.key")
+    both, parent = [net.gateway("a", key) for key in "ab"], ZERO
+    for number in range(8):
+        began, bodies = net.now(), [b"note %d" % number]
+        each(lambda it, *post: post_line(net, it, *post), both, parent, bodies)
+        [parent] = post_line(net, both[0], parent, bodies)
+        assert all(net.until_stored(it, parent) for it in both)
+        print(f"both have it stored after {net.now() - began:.1f} s")
+    return all(stage(net, it, parent, 30000) == "final" for it in both)

@@ -4,7 +4,7 @@
 //! answer. `journal/decisions/network/proxies.md` has the options.
 
 use crate::{
-    Client, Error, blocking, is_saved,
+    Client, Code, Error, blocking, is_saved,
     remote::{MAX_LINE_BYTES, carry, parse, read},
     warm::Ahead,
     wire::{ASK_BYTES, HEARTBEAT, HandInStep, SIGNED_HEADER},
@@ -80,7 +80,7 @@ impl Client {
                 // If that request breaks unanswered, the block goes the usual way.
                 if let Some(Ok(response @ Ok(_))) = self.unless_silent(answer.join_next()).await? {
                     is_warm = true;
-                    return self.outcome(self.judge(to, response).await?, header, heard).await;
+                    return self.outcome(self.judge(to, response).await?, heard).await;
                 }
             }
             let step = async |name: &str, body: Bytes| {
@@ -88,7 +88,7 @@ impl Client {
             };
             if bundle.len() <= config.unasked_bytes {
                 let response = self.unless_silent(step("send", bundle)).await??;
-                return self.outcome(response, header, heard).await;
+                return self.outcome(response, heard).await;
             }
             self.unless_silent(step("ask", bundle.slice(..ASK_BYTES))).await??;
             let response = tokio::select! {
@@ -96,7 +96,7 @@ impl Client {
                 response = step("send", bundle) => response?,
                 Err(silence) = self.take_pulse(to, &heard) => return Err(silence),
             };
-            self.outcome(response, header, heard).await
+            self.outcome(response, heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
         let outcome = match timeout(config.transfer_time, attempt).await.unwrap_or_else(late) {
@@ -172,26 +172,31 @@ impl Client {
         claimed: Candidate,
     ) -> Result<Candidate, Error> {
         let (validator_set, id) = (self.validator_set().clone(), header.body.id());
-        let checked = blocking(move || is_saved(&validator_set, id, &claimed).then_some(claimed));
-        checked.await.ok_or_else(|| Error::lie("a false certificate"))
+        let own = Candidate { header: header.clone(), ..claimed.clone() };
+        let other = Some(claimed).filter(|it| it.header.key != header.key);
+        let is_true = move |it: &Candidate| is_saved(&validator_set, id, it);
+        let checked = blocking(move || [own].into_iter().chain(other).find(is_true));
+        let candidate = checked.await.ok_or_else(|| Error::lie("a false certificate"))?;
+        // Another of the chain's gateways may have come first. But holders may have no other signature
+        // than this, and no gateway that has lost its disk would take up a retired key's.
+        let signer = candidate.header.key;
+        if signer != header.key
+            && !self.current_chain(&header.body.chain).await?.info.producers.contains(&signer)
+        {
+            return Err(Code::Unavailable.because("it is stored only under a retired key").into());
+        }
+        Ok(candidate)
     }
 
     /// Reads an accepted hand-in's answer.
-    async fn outcome(
-        &self,
-        mut response: Response,
-        header: &SignedHeader,
-        heard: impl Fn(),
-    ) -> Result<Candidate, Error> {
+    async fn outcome(&self, mut response: Response, heard: impl Fn()) -> Result<Candidate, Error> {
         let mut buffer = BytesMut::new();
         loop {
             heard();
             while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
                 let ending = match parse(&buffer.split_to(end + 1))? {
                     HandInStep::Working => continue,
-                    // The id leaves out the signer, so a liar could sign with a key that the relay
-                    // chain refuses.
-                    HandInStep::Saved(saved) => Ok(Candidate { header: header.clone(), ..*saved }),
+                    HandInStep::Saved(saved) => Ok(*saved),
                     HandInStep::Declined(problem) => Err(Error::said(problem)),
                 };
                 // Only a connection that was read to its end can be used again.

@@ -5,7 +5,7 @@
 
 use crate::{
     Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, SavedCertificate,
-    Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+    Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -111,7 +111,7 @@ impl Approvals {
     pub fn check_beside(
         validator_set: &ValidatorSet,
         all: &[(BlockId, &Self)],
-        saved: &[(BlockId, &SavedCertificate)],
+        saved: &[(Saving, &SavedCertificate)],
     ) -> Result<(), BadSignature> {
         const BAD: BadSignature = BadSignature("sum of approvals");
         let subject = |one: &(BlockId, &Self)| validator_set.message("approvals", one);

@@ -97,7 +97,7 @@ pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use readers::{Branch, ReaderWitness, Readers};
 pub use reservation::{MAX_CPU_MS, Machines, Reservation};
 pub use run_time::RunTime;
-pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate};
+pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate, Saving};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use spelling::parse_exactly;
 pub use statements::{Backing, Late, MAX_LATE, MAX_VOTES, Nonce, Verdict, Votes};

@@ -1,21 +1,47 @@
 //! Availability votes for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, PartialSignature, Partials, Sifted, Signers,
-    ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+    BadSignature, BlockId, BlsSignature, PartialSignature, Partials, PublicKey, Sifted,
+    SignedHeader, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-fn message(validator_set: &ValidatorSet, block: &BlockId, tick: u64) -> bls::Hashed {
-    validator_set.hashed("receipt", &(block, tick))
+/// A block as one producer has signed it. Votes name that key, since a gateway that has lost its disk
+/// takes up no block that holders can show only under a retired one.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Saving {
+    pub block: BlockId,
+    pub producer: PublicKey,
 }
 
-/// "My chunk of this block is on my disk." The sender of the message is its signer.
+impl SignedHeader {
+    pub fn saving(&self) -> Saving {
+        Saving { block: self.body.id(), producer: self.key }
+    }
+}
+
+fn message(validator_set: &ValidatorSet, saving: &Saving, tick: u64) -> bls::Hashed {
+    validator_set.hashed("receipt", &(saving, tick))
+}
+
+/// "My chunk of this block is on my disk, with that producer's signature." The sender of the message is its signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
 pub struct AvailabilityVote {
-    pub block: BlockId,
+    pub saving: Saving,
     /// It lapses soon after this, so that no vote outlives the disk that it vouches for (R3).
     pub tick: u64,
     pub signature: PartialSignature,
@@ -25,35 +51,35 @@ impl AvailabilityVote {
     pub fn new(
         validator_set: &ValidatorSet,
         keys: &ValidatorKeys,
-        block: BlockId,
+        saving: Saving,
         tick: u64,
     ) -> Self {
-        let message = message(validator_set, &block, tick);
-        Self { block, tick, signature: bls::sign(&keys.seed.voting(), &message).into() }
+        let message = message(validator_set, &saving, tick);
+        Self { saving, tick, signature: bls::sign(&keys.seed.voting(), &message).into() }
     }
 }
 
-/// Availability votes for one block and tick.
+/// Availability votes for one saving and tick.
 #[derive(Clone, Debug)]
 pub struct AvailabilityVotes {
-    block: BlockId,
+    saving: Saving,
     tick: u64,
     pub signatures: Partials,
 }
 
 impl AvailabilityVotes {
-    pub fn new(block: BlockId, tick: u64) -> Self {
-        Self { block, tick, signatures: Partials::default() }
+    pub fn new(saving: Saving, tick: u64) -> Self {
+        Self { saving, tick, signatures: Partials::default() }
     }
 
     pub fn tick(&self) -> u64 {
         self.tick
     }
 
-    /// Keeps `availability_vote` if it is for this block and tick.
+    /// Keeps `availability_vote` if it is for this saving and tick.
     pub fn add(&mut self, signer: ValidatorIndex, availability_vote: &AvailabilityVote) {
-        let AvailabilityVote { block, tick, signature } = *availability_vote;
-        if (block, tick) == (self.block, self.tick) {
+        let AvailabilityVote { saving, tick, signature } = *availability_vote;
+        if (saving, tick) == (self.saving, self.tick) {
             self.signatures.add(signer, signature);
         }
     }
@@ -73,7 +99,7 @@ impl AvailabilityVotes {
     ) -> Result<SavedCertificate, Sifted> {
         let signed = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
         let needed = validator_set.thresholds().two_thirds().saturating_sub(signed.len());
-        let message = message(validator_set, &self.block, self.tick);
+        let message = message(validator_set, &self.saving, self.tick);
         let key = |signer| validator_set.voting_key(signer).copied();
         self.signatures.combine(&message, key, (needed, &signed), |parts| {
             let mut points: Vec<_> = parts.iter().map(|part| part.1).collect();
@@ -84,7 +110,7 @@ impl AvailabilityVotes {
                 signers: signed.iter().chain(parts.iter().map(|part| part.0)).collect(),
                 signature: BlsSignature(sum.to_signature().compress()),
             };
-            certificate.check(validator_set, &self.block).is_ok().then_some(certificate)
+            certificate.check(validator_set, &self.saving).is_ok().then_some(certificate)
         })
     }
 }
@@ -111,17 +137,17 @@ pub struct SavedCertificate {
 const BAD: BadSignature = BadSignature("saved certificate");
 
 impl SavedCertificate {
-    pub fn check(&self, validator_set: &ValidatorSet, block: &BlockId) -> Result<(), BadSignature> {
-        Self::check_each(validator_set, &[(*block, self)])
+    pub fn check(&self, validator_set: &ValidatorSet, saving: &Saving) -> Result<(), BadSignature> {
+        Self::check_each(validator_set, &[(*saving, self)])
     }
 
     /// Checks many at once, which is cheaper, most of all if they have the same signers. Good ones
     /// are remembered, so a later [`Self::check`] of each is nearly free.
     pub fn check_each(
         validator_set: &ValidatorSet,
-        all: &[(BlockId, &Self)],
+        all: &[(Saving, &Self)],
     ) -> Result<(), BadSignature> {
-        let subject = |one: &(BlockId, &Self)| validator_set.message("saved certificate", one);
+        let subject = |one: &(Saving, &Self)| validator_set.message("saved certificate", one);
         let unknown: Vec<_> =
             all.iter().filter(|one| !validator_set.recalls(&subject(one))).copied().collect();
         bls::verify_each(&by_signers(validator_set, &unknown)?).then_some(()).ok_or(BAD)?;
@@ -133,12 +159,12 @@ impl SavedCertificate {
 /// Certificates with the same signers have the same key, and so can share a pairing.
 pub(crate) fn by_signers(
     validator_set: &ValidatorSet,
-    all: &[(BlockId, &SavedCertificate)],
+    all: &[(Saving, &SavedCertificate)],
 ) -> Result<Vec<bls::ByOneKey>, BadSignature> {
     let thresholds = validator_set.thresholds();
     let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
-    for (block, SavedCertificate { tick, signers, signature }) in all {
-        let signed = (message(validator_set, block, *tick), signature.point().ok_or(BAD)?);
+    for (saving, SavedCertificate { tick, signers, signature }) in all {
+        let signed = (message(validator_set, saving, *tick), signature.point().ok_or(BAD)?);
         match groups.iter_mut().find(|group| group.0 == signers) {
             Some(group) => group.1.push(signed),
             None if signers.fits(thresholds) && signers.len() >= thresholds.two_thirds() => {

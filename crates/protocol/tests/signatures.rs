@@ -6,6 +6,8 @@ use rand_core::SeedableRng;
 use std::sync::Arc;
 
 const BLOCK: BlockId = BlockId([7; 32]);
+const SAVING: Saving = Saving { block: BLOCK, producer: PublicKey([1; 32]) };
+const OTHER_BLOCK: Saving = Saving { block: BlockId([8; 32]), ..SAVING };
 
 fn network(size: u16, seed: u64) -> (Arc<ValidatorSet>, Vec<ValidatorKeys>) {
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
@@ -16,11 +18,11 @@ fn network(size: u16, seed: u64) -> (Arc<ValidatorSet>, Vec<ValidatorKeys>) {
 fn availability_votes(
     validator_set: &ValidatorSet,
     keys: &[ValidatorKeys],
-    block: BlockId,
+    saving: Saving,
 ) -> AvailabilityVotes {
-    let mut availability_votes = AvailabilityVotes::new(block, 3);
+    let mut availability_votes = AvailabilityVotes::new(saving, 3);
     for (signer, keys) in (0..).zip(keys) {
-        availability_votes.add(signer, &AvailabilityVote::new(validator_set, keys, block, 3));
+        availability_votes.add(signer, &AvailabilityVote::new(validator_set, keys, saving, 3));
     }
     availability_votes
 }
@@ -38,51 +40,54 @@ fn thresholds_at_600() {
 }
 
 #[test]
-fn a_saved_certificate_takes_two_thirds_and_fits_one_block_and_tick() {
+fn a_saved_certificate_takes_two_thirds_and_fits_one_block_producer_and_tick() {
     let (validator_set, keys) = network(9, 1);
     assert_eq!(
-        availability_votes(&validator_set, &keys[..5], BLOCK)
+        availability_votes(&validator_set, &keys[..5], SAVING)
             .certify(&validator_set)
             .unwrap_err()
             .bad,
         [0; 0]
     );
     let saved =
-        availability_votes(&validator_set, &keys[..6], BLOCK).certify(&validator_set).unwrap();
-    assert!(saved.check(&validator_set, &BLOCK).is_ok());
-    assert!(saved.check(&validator_set, &BlockId([8; 32])).is_err());
-    assert!(SavedCertificate { tick: 4, ..saved.clone() }.check(&validator_set, &BLOCK).is_err());
+        availability_votes(&validator_set, &keys[..6], SAVING).certify(&validator_set).unwrap();
+    assert!(saved.check(&validator_set, &SAVING).is_ok());
+    assert!(saved.check(&validator_set, &OTHER_BLOCK).is_err());
+    assert!(
+        saved.check(&validator_set, &Saving { producer: PublicKey([2; 32]), ..SAVING }).is_err()
+    );
+    assert!(SavedCertificate { tick: 4, ..saved.clone() }.check(&validator_set, &SAVING).is_err());
     let inflated = SavedCertificate { signers: (0..7).collect(), ..saved };
-    assert!(inflated.check(&validator_set, &BLOCK).is_err());
+    assert!(inflated.check(&validator_set, &SAVING).is_err());
 }
 
 #[test]
 fn certificates_with_swapped_signatures_fail_a_batch() {
     let (maker, keys) = network(7, 2);
-    let other = BlockId([8; 32]);
+    let other = OTHER_BLOCK;
     let [mut a, mut b] =
-        [BLOCK, other].map(|id| availability_votes(&maker, &keys, id).certify(&maker).unwrap());
+        [SAVING, other].map(|id| availability_votes(&maker, &keys, id).certify(&maker).unwrap());
     let fresh = || ValidatorSet::new(maker.genesis().clone()).unwrap();
-    assert!(SavedCertificate::check_each(&fresh(), &[(BLOCK, &a), (other, &b)]).is_ok());
+    assert!(SavedCertificate::check_each(&fresh(), &[(SAVING, &a), (other, &b)]).is_ok());
     std::mem::swap(&mut a.signature, &mut b.signature);
-    assert!(SavedCertificate::check_each(&fresh(), &[(BLOCK, &a), (other, &b)]).is_err());
+    assert!(SavedCertificate::check_each(&fresh(), &[(SAVING, &a), (other, &b)]).is_err());
 }
 
 #[test]
 fn bad_availability_votes_are_named() {
     let (validator_set, keys) = network(9, 3);
-    let mut all = availability_votes(&validator_set, &keys[..7], BLOCK);
-    all.add(7, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
-    all.add(8, &AvailabilityVote { block: BLOCK, tick: 3, signature: PartialSignature::ZERO });
+    let mut all = availability_votes(&validator_set, &keys[..7], SAVING);
+    all.add(7, &AvailabilityVote::new(&validator_set, &keys[0], SAVING, 3));
+    all.add(8, &AvailabilityVote { saving: SAVING, tick: 3, signature: PartialSignature::ZERO });
     assert_eq!(all.certify(&validator_set).unwrap_err().bad, [8, 7]);
 }
 
 #[test]
 fn an_availability_vote_off_the_curve_or_of_the_opposite_sign_is_named() {
     let (validator_set, keys) = network(9, 3);
-    let mut all = availability_votes(&validator_set, &keys[..7], BLOCK);
+    let mut all = availability_votes(&validator_set, &keys[..7], SAVING);
     let [mut opposite, mut off_curve] =
-        [7, 8].map(|signer| AvailabilityVote::new(&validator_set, &keys[signer], BLOCK, 3));
+        [7, 8].map(|signer| AvailabilityVote::new(&validator_set, &keys[signer], SAVING, 3));
     opposite.signature = opposite.signature.negated().unwrap();
     // Only the second coordinate is wrong, so a reader that ignored it would take the vote.
     off_curve.signature.0[95] ^= 1;
@@ -207,13 +212,13 @@ fn a_beacon_joins_from_a_scattered_quorum_of_600() {
 fn a_certificate_widens_with_later_availability_votes_and_names_a_bad_one() {
     let (validator_set, keys) = network(9, 8);
     let first =
-        availability_votes(&validator_set, &keys[..6], BLOCK).certify(&validator_set).unwrap();
-    let mut more = availability_votes(&validator_set, &keys[..8], BLOCK);
+        availability_votes(&validator_set, &keys[..6], SAVING).certify(&validator_set).unwrap();
+    let mut more = availability_votes(&validator_set, &keys[..8], SAVING);
     assert_eq!(
         more.certify_beyond(&validator_set, Some(&first)),
         Ok(more.certify(&validator_set).unwrap())
     );
-    more.add(8, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
+    more.add(8, &AvailabilityVote::new(&validator_set, &keys[0], SAVING, 3));
     assert_eq!(more.certify_beyond(&validator_set, Some(&first)).unwrap_err().bad, [8]);
 }
 
@@ -233,15 +238,15 @@ fn checking_ahead_lets_no_forgery_through() {
 fn a_new_forgery_before_every_try_spoils_only_the_first() {
     let (validator_set, keys) = network(31, 10);
     let (mut availability_votes, mut shares) =
-        (availability_votes(&validator_set, &keys[..21], BLOCK), BeaconShares::new(1));
+        (availability_votes(&validator_set, &keys[..21], SAVING), BeaconShares::new(1));
     for signer in 0..21 {
         // The last quorum of shares, so that forgeries are among those that are interpolated.
         let share = BeaconShare::new(&validator_set, &keys[usize::from(signer) + 10], 1).unwrap();
         shares.add(signer + 10, &share);
     }
-    let signature = AvailabilityVote::new(&validator_set, &keys[0], BlockId::ZERO, 0).signature;
+    let signature = AvailabilityVote::new(&validator_set, &keys[0], OTHER_BLOCK, 0).signature;
     let failed = |liar: &u16| {
-        availability_votes.add(21 + liar, &AvailabilityVote { block: BLOCK, tick: 3, signature });
+        availability_votes.add(21 + liar, &AvailabilityVote { saving: SAVING, tick: 3, signature });
         availability_votes
             .certify(&validator_set)
             .is_err_and(|sifted| availability_votes.signatures.learn(&sifted))
@@ -257,12 +262,12 @@ fn a_new_forgery_before_every_try_spoils_only_the_first() {
 #[test]
 fn a_known_forger_spoils_nothing_and_still_counts_when_it_is_needed() {
     let (validator_set, keys) = network(9, 11);
-    let mut spoiled = availability_votes(&validator_set, &keys[..6], BLOCK);
-    spoiled.add(8, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
+    let mut spoiled = availability_votes(&validator_set, &keys[..6], SAVING);
+    spoiled.add(8, &AvailabilityVote::new(&validator_set, &keys[0], SAVING, 3));
     spoiled.signatures.defer(8);
     assert!(spoiled.certify(&validator_set).is_ok());
 
-    let mut bare = availability_votes(&validator_set, &keys[..6], BLOCK);
+    let mut bare = availability_votes(&validator_set, &keys[..6], SAVING);
     bare.signatures.defer(5);
     assert_eq!(bare.signatures.count(), 5);
     assert!(bare.signatures.admit_deferred());
@@ -273,10 +278,10 @@ fn a_known_forger_spoils_nothing_and_still_counts_when_it_is_needed() {
 #[test]
 fn a_forger_can_still_complete_a_bare_quorum() {
     let (validator_set, keys) = network(9, 12);
-    let mut bare = availability_votes(&validator_set, &keys[..5], BLOCK);
-    bare.add(5, &AvailabilityVote::new(&validator_set, &keys[0], BLOCK, 3));
+    let mut bare = availability_votes(&validator_set, &keys[..5], SAVING);
+    bare.add(5, &AvailabilityVote::new(&validator_set, &keys[0], SAVING, 3));
     bare.signatures.learn(&bare.certify(&validator_set).unwrap_err());
-    bare.add(5, &AvailabilityVote::new(&validator_set, &keys[5], BLOCK, 3));
+    bare.add(5, &AvailabilityVote::new(&validator_set, &keys[5], SAVING, 3));
     bare.signatures.learn(&bare.certify(&validator_set).unwrap_err());
     assert!(bare.certify(&validator_set).is_ok());
 }

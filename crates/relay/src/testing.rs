@@ -6,9 +6,9 @@ use lattice_protocol::{
     Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
     ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Genesis, Head, Header,
     KeySigned, Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness, Places,
-    Proof, Registration, RelayHeader, Reservation, Rules, SavedCertificate, Seed, Serial, Signed,
-    SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip, ValidatorIndex,
-    ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as,
+    Proof, Registration, RelayHeader, Reservation, Rules, SavedCertificate, Saving, Seed, Serial,
+    Signed, SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip,
+    ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -238,10 +238,15 @@ impl Net {
 
     /// A certificate from the first `two_thirds` validators.
     pub fn saved(&self, block: BlockId, tick: u64) -> SavedCertificate {
-        let mut availability_votes = AvailabilityVotes::new(block, tick);
+        self.saved_as(Saving { block, producer: self.producer.public() }, tick)
+    }
+
+    /// The same, under any producer's key.
+    pub fn saved_as(&self, saving: Saving, tick: u64) -> SavedCertificate {
+        let mut availability_votes = AvailabilityVotes::new(saving, tick);
         for (v, keys) in (0..).zip(&self.keys[..self.validator_set.thresholds().two_thirds()]) {
             availability_votes
-                .add(v, &AvailabilityVote::new(&self.validator_set, keys, block, tick));
+                .add(v, &AvailabilityVote::new(&self.validator_set, keys, saving, tick));
         }
         availability_votes.certify(&self.validator_set).expect("enough good receipts")
     }

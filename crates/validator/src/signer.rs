@@ -187,7 +187,7 @@ impl Signer {
 
     /// R3.
     pub fn availability_vote(&self, held: &Held, tick: u64) -> AvailabilityVote {
-        AvailabilityVote::new(&self.validator_set, &self.keys, held.block(), tick)
+        AvailabilityVote::new(&self.validator_set, &self.keys, held.saving(), tick)
     }
 
     /// R3. No two attestations contradict each other.

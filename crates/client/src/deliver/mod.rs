@@ -121,5 +121,5 @@ pub fn is_saved(validator_set: &ValidatorSet, id: BlockId, candidate: &Candidate
         && candidate.header.check(validator_set).is_ok()
         && first.body.validator != second.body.validator
         && candidate.backings.iter().all(|b| b.body.block == id && b.check(validator_set).is_ok())
-        && candidate.saved.check(validator_set, &id).is_ok()
+        && candidate.saved.check(validator_set, &candidate.header.saving()).is_ok()
 }

@@ -4,11 +4,12 @@ use crate::{
     lost_disks::{by_another_key, draft, holding},
     stand_in::{Answer, Gateway, Validators, ZEROS, assert_contested, no, until},
 };
+use axum::response::IntoResponse;
 use lattice_client::{
     Code, Draft,
-    wire::{BlockStatus, Stage},
+    wire::{BlockStatus, HandInStep, Stage},
 };
-use lattice_protocol::Head;
+use lattice_protocol::{Candidate, Head};
 use std::fs;
 use tempfile::TempDir;
 
@@ -158,22 +159,38 @@ async fn a_backups_folder_of_an_epoch_hides_no_death() {
     assert_eq!(gateway.get(&format!("/v1/blocks/{}", block.id())).await.1["stage"], "orphaned");
 }
 
-/// Lying backers have had the block stored again, and shown no holder the new signature. The gateway
-/// sees just what it sees in `a_dropped_block_does_not_hold_its_gateway_up`.
+/// Bug 1400. Lying backers show no holder the new signature, so all votes are for the retired key. The
+/// block is then not called stored, whichever header they put beside those votes.
 #[tokio::test]
-#[should_panic(expected = "it signed a sibling")] // Open bug 1400.
-async fn a_backup_signs_no_sibling_of_a_block_whose_new_signature_liars_have_withheld() {
+async fn a_block_whose_new_signature_liars_have_withheld_is_not_called_stored() {
     let validators = Validators::start(4).await;
-    let (_gateway, backup) = dropped(&validators).await;
-    validators.script(holding(
-        vec![by_another_key(&validators, first_block(&validators))],
-        0,
-        None,
-    ));
-    let restored = validators.gateway_on(backup, None).await;
-    assert_eq!(
-        restored.patiently(&format!("parent={ZEROS}"), "other").await.1["code"],
-        "contested",
-        "it signed a sibling"
-    );
+    let own = first_block(&validators);
+    let retired = by_another_key(&validators, own.clone());
+    let answer_with = |header: &Draft, votes: &Draft| {
+        let net = validators.net();
+        let saved = net.saved_as(votes.header.saving(), net.state.tick());
+        let candidate = Candidate {
+            header: header.header.clone(),
+            saved,
+            ..net.candidate(own.header.body.clone())
+        };
+        let line = serde_json::to_string(&HandInStep::Saved(Box::new(candidate))).unwrap() + "\n";
+        let usual = holding(vec![retired.clone()], 0, None);
+        validators.script(move |at, path| match path {
+            ["hand-in"] => Some(line.clone().into_response()),
+            _ => usual(at, path),
+        });
+    };
+    let is_stored = async |gateway: &Gateway, wait_ms| {
+        let path = format!("/v1/blocks/{}?until=backed&hint=true&wait_ms={wait_ms}", own.id());
+        gateway.get(&path).await.1["stored"] == true
+    };
+    for (header, votes, is_true) in
+        [(&own, &retired, false), (&retired, &retired, false), (&own, &own, true)]
+    {
+        answer_with(header, votes);
+        let gateway = validators.gateway().await;
+        assert_eq!(post_first(&gateway).await.0, 200);
+        assert_eq!(is_stored(&gateway, if is_true { 60_000 } else { 3000 }).await, is_true);
+    }
 }

@@ -54,7 +54,7 @@ pub struct After {
 
 /// A page of the chain's signed headers whose chunks this validator took, by number and then by id.
 #[utoipa::path(get, path = "/v1/chains/{name}/held", params(("name" = ChainName, Path), After),
-    responses((status = 200, description = "At most 64", body = Vec<Object>)))]
+    responses((status = 200, description = "A block comes once for each key that has signed it. The page ends with the block that brings it to 64", body = Vec<Object>)))]
 pub async fn held(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,

@@ -51,8 +51,15 @@ fn finality(golden: &mut Golden, net: &mut Net) {
     golden.text("block id", header.id());
     golden.text("chunk of validator 0", net.validator_set.thresholds().chunk_of(&header.id(), 0));
     golden.value("backers", &net.state.backers(&net.validator_set, &chain(0)));
-    golden
-        .value("receipt", &AvailabilityVote::new(&net.validator_set, &net.keys[0], header.id(), 0));
+    golden.value(
+        "receipt",
+        &AvailabilityVote::new(
+            &net.validator_set,
+            &net.keys[0],
+            net.sign(header.clone()).saving(),
+            0,
+        ),
+    );
     let candidate = Entry::Candidate(Box::new(net.candidate(header)));
     step(golden, net, "candidate", &[candidate]);
     let (serial, height) = (net.state.next_serial() - 1, net.state.height());

@@ -174,7 +174,7 @@ fn the_fullest_certificate_of_a_block_goes_in() {
     let mut net = Net::new(6, 1);
     let mut pool = Pool::new(net.validator_set.clone());
     let narrow = net.candidate(net.header(&chain(0), 0));
-    let (block, tick) = (narrow.header.body.id(), narrow.saved.tick);
+    let (block, tick) = (narrow.header.saving(), narrow.saved.tick);
     let mut availability_votes = AvailabilityVotes::new(block, tick);
     for (signer, keys) in (0..).zip(net.keys.iter()) {
         availability_votes

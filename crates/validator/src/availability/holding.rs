@@ -16,7 +16,8 @@ use crate::{
 use lattice_erasure::ProvenChunk;
 use lattice_net::To;
 use lattice_protocol::{
-    AvailabilityVote, BlockId, ChainName, Header, SignedHeader, Signers, VOTE_TICKS, ValidatorIndex,
+    AvailabilityVote, BlockId, ChainName, Header, PublicKey, Saving, SignedHeader, Signers,
+    VOTE_TICKS, ValidatorIndex,
 };
 use std::collections::BTreeMap;
 
@@ -45,8 +46,8 @@ struct Paid {
 
 pub struct Holder {
     /// Who waits for each availability vote.
-    writing: BTreeMap<(BlockId, u64), Signers>,
-    signed: Recent<(BlockId, u64), AvailabilityVote>,
+    writing: BTreeMap<(Saving, u64), Signers>,
+    signed: Recent<(Saving, u64), AvailabilityVote>,
     buckets: ChainBuckets,
     paid: Recent<BlockId, Paid>,
     final_numbers: BTreeMap<ChainName, FinalNumbers>,
@@ -78,7 +79,12 @@ impl Holder {
     }
 
     pub fn is_writing(&self, block: BlockId) -> bool {
-        self.writing.range((block, 0)..=(block, u64::MAX)).next().is_some()
+        self.writing_of(block).next().is_some()
+    }
+
+    fn writing_of(&self, block: BlockId) -> impl Iterator<Item = Saving> {
+        let first = (Saving { block, producer: PublicKey::ZERO }, 0);
+        self.writing.range(first..).map(|(key, _)| key.0).take_while(move |it| it.block == block)
     }
 
     /// Gives the chunk back if it is new here and was accepted.
@@ -89,15 +95,11 @@ impl Holder {
         delivery: ChunkDelivery,
     ) -> Option<(BlockId, ProvenChunk)> {
         let ChunkDelivery { header, tick, mut backers, chunk } = delivery;
-        let block = header.body.id();
+        let saving @ Saving { block, .. } = header.saving();
         backers.truncate(MOST_BACKERS);
         backers.retain(|&backer| ctx.thresholds().contains(backer));
         backers.push(from);
-        let has_new_signer = Self::has_new_signer(ctx, &header.body);
-        if has_new_signer {
-            self.signed.remove(&(block, tick));
-        }
-        if !self.still_to_sign(ctx, from, (block, tick), &backers) {
+        if !self.still_to_sign(ctx, from, (saving, tick), &backers) {
             return None;
         }
         let (root, length) = (header.body.chunk_root.0, header.body.bundle_bytes as usize);
@@ -108,15 +110,17 @@ impl Holder {
             return None;
         };
         // Anyone can replay a chunk that is already here, and then its chain pays for nothing.
-        if !has_new_signer && let Some(until) = self.free_until(ctx, &block, tick) {
-            self.sign_again(ctx, from, (block, tick), until, &backers);
+        if !Self::may_be_new_signer(ctx, &header)
+            && let Some(until) = self.free_until(ctx, &block, tick)
+        {
+            self.sign_again(ctx, from, (saving, tick), until, &backers);
             return None;
         }
         if ctx.disk.chunks.contains(&block) && ctx.disk.chunks.is_final(&block) {
             return None;
         }
         let until = tick.max(ctx.state.tick()) + SPARE_TICKS;
-        if !self.is_writing(block) {
+        if self.writing_of(block).all(|it| it != saving) {
             let chain = ctx.state.chain(&header.body.chain)?;
             if self.buckets.wait(ctx.now, chain, &header.key) > 0 {
                 ctx.meters.dropped("chain_over_rate");
@@ -125,9 +129,9 @@ impl Holder {
             self.buckets.charge(ctx.now, chain, chain.price_ms(&header.body));
             self.paid.insert(block, Paid { at_ms: (ctx.running_ms)(), until }, 1);
         }
-        self.writing.insert((block, tick), backers.into_iter().collect());
+        self.writing.insert((saving, tick), backers.into_iter().collect());
         self.batch.push(AvailabilityJob::Hold {
-            block,
+            saving,
             tick,
             until,
             new: Some(Box::new((header, chunk.clone()))),
@@ -143,11 +147,11 @@ impl Holder {
         }
     }
 
-    pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, block: BlockId, tick: u64) {
-        if self.still_to_sign(ctx, from, (block, tick), &[from])
-            && let Some(until) = self.free_until(ctx, &block, tick)
+    pub fn on_ask(&mut self, ctx: &mut Context, from: ValidatorIndex, saving: Saving, tick: u64) {
+        if self.still_to_sign(ctx, from, (saving, tick), &[from])
+            && let Some(until) = self.free_until(ctx, &saving.block, tick)
         {
-            self.sign_again(ctx, from, (block, tick), until, &[from]);
+            self.sign_again(ctx, from, (saving, tick), until, &[from]);
         }
     }
 
@@ -168,14 +172,14 @@ impl Holder {
         &mut self,
         ctx: &mut Context,
         from: ValidatorIndex,
-        (block, tick): (BlockId, u64),
+        (saving, tick): (Saving, u64),
         until: u64,
         to: &[ValidatorIndex],
     ) {
         if self.writing.len() < MOST_WRITING / 4 {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
-            self.writing.insert((block, tick), to.iter().copied().collect());
-            ctx.job(AvailabilityJob::Hold { block, tick, until, new: None });
+            self.writing.insert((saving, tick), to.iter().copied().collect());
+            ctx.job(AvailabilityJob::Hold { saving, tick, until, new: None });
         }
     }
 
@@ -184,7 +188,7 @@ impl Holder {
         &mut self,
         ctx: &mut Context,
         from: ValidatorIndex,
-        key: (BlockId, u64),
+        key: (Saving, u64),
         to: &[ValidatorIndex],
     ) -> bool {
         // A vote for a far-off tick would outlive this disk, since a new one waits only for the next.
@@ -201,7 +205,7 @@ impl Holder {
         } else if let Some(waiting) = self.writing.get_mut(&key) {
             to.iter().for_each(|&backer| _ = waiting.insert(backer));
         } else if let Some(availability_vote) =
-            self.signed.get(&key).filter(|_| ctx.disk.chunks.contains(&key.0))
+            self.signed.get(&key).filter(|_| ctx.disk.chunks.contains(&key.0.block))
         {
             ctx.peers.charge(from, Budget::AvailabilityVotes, ASK_PRICE_US, ctx.now);
             ctx.send(To::One(from), &Message::AvailabilityVote(availability_vote.clone()));
@@ -213,13 +217,12 @@ impl Holder {
         false
     }
 
-    /// Whether a held chunk may have only a retired key's signature. No gateway would take it up from our list.
-    fn has_new_signer(ctx: &Context, header: &Header) -> bool {
-        let listed = || ctx.disk.chunks.headers.signer_of(header);
-        ctx.state.chain(&header.chain).is_some_and(|chain| {
-            chain.has_former_producers()
-                && header.number > chain.included.number
-                && !listed().is_some_and(|key| chain.producers.contains(&key))
+    /// Whether a held chunk may lack this key's signature, so that it must be written again.
+    fn may_be_new_signer(ctx: &Context, header: &SignedHeader) -> bool {
+        ctx.state.chain(&header.body.chain).is_some_and(|chain| {
+            (chain.has_former_producers() || chain.producers.len() > 1)
+                && header.body.number > chain.included.number
+                && !ctx.disk.chunks.headers.has(header)
         })
     }
 
@@ -262,10 +265,10 @@ impl Holder {
         &mut self,
         ctx: &mut Context,
         tick: u64,
-        block: BlockId,
+        saving: Saving,
         held: Option<crate::disk::chunks::Held>,
     ) {
-        let waiting = self.writing.remove(&(block, tick)).unwrap_or_default();
+        let waiting = self.writing.remove(&(saving, tick)).unwrap_or_default();
         // A start before the first relay block needs no repair, so it must have no votes to forget.
         self.has_caught_up |= ctx.synced() && ctx.state.height() > 0;
         if let Some(held) = held.filter(|_| ctx.may_sign() && self.has_caught_up) {
@@ -273,12 +276,12 @@ impl Holder {
             // Another backer may have begun just after the tick ended, and need then not ask.
             let next = Some(tick + 1).filter(|&next| {
                 next == ctx.state.tick()
-                    && ctx.disk.chunks.lasts(&block, next)
-                    && !self.signed.contains(&(block, next))
+                    && ctx.disk.chunks.lasts(&saving.block, next)
+                    && !self.signed.contains(&(saving, next))
             });
             for tick in [tick].into_iter().chain(next) {
                 let vote = ctx.signer.availability_vote(&held, tick);
-                self.signed.insert((block, tick), vote.clone(), 1);
+                self.signed.insert((saving, tick), vote.clone(), 1);
                 ctx.send(To::Some(waiting.iter().collect()), &Message::AvailabilityVote(vote));
             }
         }

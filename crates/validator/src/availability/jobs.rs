@@ -8,12 +8,14 @@ use crate::{
 };
 use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_net::Urgency;
-use lattice_protocol::{AvailabilityVotes, BlockId, SavedCertificate, Sifted, SignedHeader};
+use lattice_protocol::{
+    AvailabilityVotes, BlockId, SavedCertificate, Saving, Sifted, SignedHeader,
+};
 
 pub enum AvailabilityJob {
     /// Syncs a chunk, or makes sure of one that is held, and signs the availability vote.
     Hold {
-        block: BlockId,
+        saving: Saving,
         tick: u64,
         /// The chunk's least deadline.
         until: u64,
@@ -25,7 +27,7 @@ pub enum AvailabilityJob {
 }
 
 pub enum AvailabilityDone {
-    Held { block: BlockId, tick: u64, held: Option<Held> },
+    Held { saving: Saving, tick: u64, held: Option<Held> },
     Certified(BlockId, Result<SavedCertificate, Sifted>),
     ChunkRead(BlockId, Option<Chunk>),
 }
@@ -41,7 +43,8 @@ impl JobRunner {
         let shared = &self.handle.0;
         let (validator_set, chunks) = (shared.validator_set.clone(), &shared.chunks);
         Ok(match job {
-            AvailabilityJob::Hold { block, tick, until, new } => {
+            AvailabilityJob::Hold { saving, tick, until, new } => {
+                let block = saving.block;
                 // A relay block with our nonce outweighs a clock that is far past relay time.
                 let lead_ms = shared.lead_ms().min(shared.freshness.lag_ms());
                 let params = validator_set.params();
@@ -59,12 +62,12 @@ impl JobRunner {
                             chunks.index.unrecorded.set_chain(&block, &chain);
                         })
                     }
-                    None => chunks.confirm(block, until).await?,
+                    None => chunks.confirm(saving, until).await?,
                 };
                 let held = held.filter(|_| lead_ms <= relay_lag_ms(params));
                 let synced = held.is_some();
                 tracing::debug!(target: "lattice::block", %block, tick, synced, "chunk");
-                AvailabilityDone::Held { block, tick, held }
+                AvailabilityDone::Held { saving, tick, held }
             }
             AvailabilityJob::Certify(block, availability_votes, earlier) => {
                 let certify =

@@ -29,8 +29,8 @@ impl Availability {
                     self.server.cache(block, chunk.into_inner());
                 }
             }
-            Message::AskAvailabilityVote { block, tick } => {
-                self.holder.on_ask(ctx, from, block, tick)
+            Message::AskAvailabilityVote { saving, tick } => {
+                self.holder.on_ask(ctx, from, saving, tick)
             }
             Message::Want { block, purpose, whole } => {
                 self.forget_if_pruned(ctx, block);
@@ -67,8 +67,8 @@ impl Availability {
     /// A distribution belongs to the `backer` of its block.
     pub fn on_done(&mut self, ctx: &mut Context, backer: &mut Backer, done: AvailabilityDone) {
         match done {
-            AvailabilityDone::Held { block, tick, held } => {
-                self.holder.on_held(ctx, tick, block, held)
+            AvailabilityDone::Held { saving, tick, held } => {
+                self.holder.on_held(ctx, tick, saving, held)
             }
             AvailabilityDone::Certified(block, result) => backer.on_certified(ctx, block, result),
             AvailabilityDone::ChunkRead(block, chunk) => self.server.on_read(ctx, block, chunk),

@@ -11,7 +11,7 @@ impl Backer {
                 self.on_availability_vote(ctx, from, availability_vote)
             }
             Message::Backing(backing) => self.on_backing(ctx, from, backing),
-            Message::Saved { block, saved } => self.on_saved(ctx, from, block, *saved),
+            Message::Saved { saving, saved } => self.on_saved(ctx, from, saving, *saved),
             other => other.misrouted(),
         }
     }

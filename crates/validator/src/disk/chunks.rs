@@ -10,12 +10,15 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use lattice_erasure::{Chunk, ProvenChunk};
-use lattice_protocol::{BlockId, Params, SignedHeader, decode, encode};
+use lattice_protocol::{
+    BlockId, MAX_PRODUCERS, Params, PublicKey, Saving, Signature, SignedHeader, decode, encode,
+};
 use lattice_relay::State;
 use lattice_store::{Cursor, Key, SegmentStore};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
+    io,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -45,19 +48,50 @@ pub struct Stored {
     pub chunk: Chunk,
     /// By the wall clock, and only for people.
     pub stored_ms: u64,
+    /// Other keys' signatures on the same header, newest first. They fill the rest of the record.
+    #[borsh(serialize_with = "write_all", deserialize_with = "read_all")]
+    earlier: Vec<(PublicKey, Signature)>,
 }
 
-/// Evidence that the right chunk of a block is synced, and will stay for as long as was asked.
-pub struct Held(BlockId);
+fn write_all(all: &[(PublicKey, Signature)], out: &mut impl io::Write) -> io::Result<()> {
+    all.iter().try_for_each(|one| one.serialize(out))
+}
+
+fn read_all(input: &mut impl io::Read) -> io::Result<Vec<(PublicKey, Signature)>> {
+    let mut rest = Vec::new();
+    input.read_to_end(&mut rest)?;
+    rest.chunks(size_of::<(PublicKey, Signature)>()).map(borsh::from_slice).collect()
+}
+
+impl Stored {
+    fn signatures(&self) -> impl Iterator<Item = (PublicKey, Signature)> {
+        [(self.header.key, self.header.signature)].into_iter().chain(self.earlier.iter().copied())
+    }
+
+    /// The header under each key that this validator may have voted for, newest first.
+    pub fn headers(&self) -> impl Iterator<Item = SignedHeader> {
+        let signed =
+            |(key, signature)| SignedHeader { body: self.header.body.clone(), key, signature };
+        self.signatures().map(signed)
+    }
+
+    fn is_signed_by(&self, producer: PublicKey) -> bool {
+        self.signatures().any(|(key, _)| key == producer)
+    }
+}
+
+/// Evidence that the right chunk of a block is synced with that producer's signature, and will stay for
+/// as long as was asked.
+pub struct Held(Saving);
 
 impl Held {
-    pub fn block(&self) -> BlockId {
+    pub fn saving(&self) -> Saving {
         self.0
     }
 
     #[cfg(test)]
-    pub fn without_a_disk(block: BlockId) -> Self {
-        Self(block)
+    pub fn without_a_disk(saving: Saving) -> Self {
+        Self(saving)
     }
 }
 
@@ -101,26 +135,31 @@ impl Chunks {
         stored_ms: u64,
         tick: u64,
     ) -> Result<Held, Error> {
-        let block = header.body.id();
+        let saving @ Saving { block, producer } = header.saving();
         let turn = self.turn(block);
         let _turn = turn.lock().await;
         self.note_held(&header);
-        // A restart must list the newer of two signatures.
-        let is_here = self.read(&block).await.is_some_and(|old| old.header.key == header.key);
+        let old = self.read(&block).await;
+        let is_here = old.as_ref().is_some_and(|old| old.is_signed_by(producer));
         if is_here && self.extend(block, tick).await? {
-            return Ok(Held(block));
+            return Ok(Held(saving));
         }
+        // Each may be in a certificate. Only a chain's owner can bring about more than are kept.
+        let others = old.iter().flat_map(Stored::signatures).filter(|it| it.0 != producer);
+        let earlier = others.take(MAX_PRODUCERS - 1).collect();
         let tick = tick.max(self.index.kept_until(&block).unwrap_or(0));
         let tick = tick.max(self.index.lost_until(&block).unwrap_or(0));
-        let stored = Stored { header, chunk: chunk.into_inner(), stored_ms };
+        let stored = Stored { header, chunk: chunk.into_inner(), stored_ms, earlier };
         self.store.put(block.0, encode(&stored).into(), tick).await?;
-        Ok(Held(block))
+        Ok(Held(saving))
     }
 
-    /// The same for a chunk that is here, if it reads back.
-    pub async fn confirm(&self, block: BlockId, tick: u64) -> Result<Option<Held>, Error> {
-        let is_held = self.read(&block).await.is_some() && self.extend(block, tick).await?;
-        Ok(is_held.then_some(Held(block)))
+    /// The same for a chunk that is here, if it reads back with that signature.
+    pub async fn confirm(&self, saving: Saving, tick: u64) -> Result<Option<Held>, Error> {
+        let is_here =
+            self.read(&saving.block).await.is_some_and(|it| it.is_signed_by(saving.producer));
+        let is_held = is_here && self.extend(saving.block, tick).await?;
+        Ok(is_held.then_some(Held(saving)))
     }
 
     /// Makes a chunk last until the floor passes `tick`. False if it is not here.

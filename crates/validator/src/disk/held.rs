@@ -10,19 +10,15 @@
 //! The first request after a start reads those chunks, so hostile chains can delay its answer by
 //! that long.
 
-use crate::{
-    Handle, Missing,
-    disk::chunks::{Chunks, Stored},
-    wire::Query,
-};
-use lattice_protocol::{BlockId, ChainName, Header, PublicKey, SignedHeader, WINDOW};
+use crate::{Handle, Missing, disk::chunks::Chunks, wire::Query};
+use lattice_protocol::{BlockId, ChainName, Header, MAX_PRODUCERS, SignedHeader, WINDOW};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Bound,
 };
 
-/// The most headers in one answer. Those of a chain that has no more are not sifted.
+/// An answer ends with the block that brings it to so many headers. Those of a chain that has no more are not sifted.
 const PAGE: usize = 4 * WINDOW as usize;
 const LAST_ID: BlockId = BlockId([u8::MAX; 32]);
 /// How much of an earlier run's final blocks is read, once. Only the newest can be news to an asker.
@@ -32,7 +28,8 @@ const READ_BYTES: usize = 256 << 20;
 
 /// A header's place in its chain's list: by number, and then by id.
 type Place = (u64, BlockId);
-type List = BTreeMap<Place, SignedHeader>;
+/// A block has a header for each key that has signed it, newest first, and at least one.
+type List = BTreeMap<Place, Vec<SignedHeader>>;
 
 #[derive(Default)]
 pub(crate) struct HeldHeaders {
@@ -43,25 +40,27 @@ pub(crate) struct HeldHeaders {
 }
 
 impl HeldHeaders {
-    pub(crate) fn signer_of(&self, header: &Header) -> Option<PublicKey> {
-        Some(self.by_chain.lock().get(&header.chain)?.get(&(header.number, header.id()))?.key)
+    pub(crate) fn has(&self, SignedHeader { body, key, .. }: &SignedHeader) -> bool {
+        let by_chain = self.by_chain.lock();
+        let all = by_chain.get(&body.chain).and_then(|list| list.get(&(body.number, body.id())));
+        all.is_some_and(|all| all.iter().any(|it| it.key == *key))
     }
 
     pub(crate) fn has_child_of(&self, parent: &Header) -> bool {
         let (tip, by_chain) = (parent.tip(), self.by_chain.lock());
         let later = by_chain.get(&parent.chain).map(|list| past(list, (tip.number, LAST_ID)));
-        later.into_iter().flatten().any(|one| one.body.extends(&tip))
+        later.into_iter().flatten().any(|all| all[0].body.extends(&tip))
     }
 }
 
-fn past(list: &List, place: Place) -> impl Iterator<Item = &SignedHeader> {
-    list.range((Bound::Excluded(place), Bound::Unbounded)).map(|(_, header)| header)
+fn past(list: &List, place: Place) -> impl Iterator<Item = &Vec<SignedHeader>> {
+    list.range((Bound::Excluded(place), Bound::Unbounded)).map(|(_, all)| all)
 }
 
 /// It looks only at the lowest header, since a producer can put any number of open ones above.
 fn forget_final(list: &mut List, is_number_final: impl Fn(&Header) -> bool) {
     while list.len() > PAGE
-        && let Some(lowest) = list.first_entry().filter(|it| is_number_final(&it.get().body))
+        && let Some(lowest) = list.first_entry().filter(|it| is_number_final(&it.get()[0].body))
     {
         lowest.remove();
     }
@@ -95,7 +94,7 @@ impl Reading {
     }
 }
 
-/// Of two signatures on one block, the newer is listed.
+/// Of too many signatures on one block, the newest are listed.
 enum Age {
     Newest,
     Oldest,
@@ -113,8 +112,10 @@ impl Chunks {
         let place = (header.body.number, header.body.id());
         let mut by_chain = self.index.headers.by_chain.lock();
         let list = by_chain.entry(header.body.chain.clone()).or_default();
-        if matches!(age, Age::Newest) || !list.contains_key(&place) {
-            list.insert(place, header.clone());
+        let all = list.entry(place).or_insert_with(|| Vec::with_capacity(1));
+        if all.iter().all(|it| it.key != header.key) {
+            all.insert(if matches!(age, Age::Newest) { 0 } else { all.len() }, header.clone());
+            all.truncate(MAX_PRODUCERS);
         }
         forget_final(list, |it| self.index.archive.has(&Query::Final(it.chain.clone(), it.number)));
     }
@@ -134,13 +135,13 @@ impl Chunks {
             let has_enough =
                 reading.final_chunks >= READ_CHUNKS || reading.final_bytes >= READ_BYTES;
             if !(is_final && has_enough)
-                && let Some(Stored { header, .. }) = self.read(&block).await
+                && let Some(stored) = self.read(&block).await
             {
                 if is_final {
                     reading.final_chunks += 1;
-                    reading.final_bytes += header.body.bundle_bytes as usize / data_chunks;
+                    reading.final_bytes += stored.header.body.bundle_bytes as usize / data_chunks;
                 }
-                self.keep(&header, Age::Oldest);
+                stored.headers().for_each(|header| self.keep(&header, Age::Oldest));
             }
             reading.page.pop_front();
         }
@@ -150,7 +151,14 @@ impl Chunks {
         self.read_earlier(data_chunks).await;
         let by_chain = self.index.headers.by_chain.lock();
         let later = by_chain.get(chain).map(|list| past(list, start));
-        later.into_iter().flatten().take(PAGE).cloned().collect()
+        let mut page = Vec::new();
+        for all in later.into_iter().flatten() {
+            page.extend_from_slice(all);
+            if page.len() >= PAGE {
+                break;
+            }
+        }
+        page
     }
 }
 

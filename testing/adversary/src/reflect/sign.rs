@@ -51,7 +51,7 @@ impl Keys {
         }
         statements!(Backing, Votes, Nonce, TicketCommitment);
         replace(field, |old: AvailabilityVote| {
-            AvailabilityVote::new(validator_set, keys, old.block, old.tick)
+            AvailabilityVote::new(validator_set, keys, old.saving, old.tick)
         });
         replace(field, |old: AttestationVote| old.attestation.vote(validator_set, keys));
         field.children_mut().iter_mut().for_each(|child| self.sign(child));

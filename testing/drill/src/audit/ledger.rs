@@ -198,7 +198,11 @@ impl Ledger {
             validators: validator_set.thresholds().size(),
             signed: registered && header.check(validator_set).is_ok(),
             backers,
-            holders: if saved.check(validator_set, &id).is_ok() { saved.signers.len() } else { 0 },
+            holders: if saved.check(validator_set, &header.saving()).is_ok() {
+                saved.signers.len()
+            } else {
+                0
+            },
             approvers: Vec::new(),
             approvals: Vec::new(),
             dispute: None,

@@ -177,7 +177,10 @@ impl Ledger {
             (!backed || backers[0] == backers[1], "two validators did not back it"),
             (backers.iter().any(|one| self.disabled.contains(one)), "a backer is disabled"),
             (saved.signers.len() < self.two_thirds(), "it has too few receipts"),
-            (saved.check(validator_set, &id).is_err(), "its saved certificate is false"),
+            (
+                saved.check(validator_set, &header.saving()).is_err(),
+                "its saved certificate is false",
+            ),
             (self.blocks.iter().any(thrown_out), "it had been found invalid"),
             (self.blocks.iter().any(lapsed), "it had lapsed"),
             (self.blocks.iter().any(is_tried), "its chain is on trial"),

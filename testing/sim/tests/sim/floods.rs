@@ -58,7 +58,7 @@ async fn flood(world: &mut World, requests: Vec<(u16, Message)>) -> Vec<BlockId>
     world.net().tap(move |from, lane, bytes| match read(lane, bytes).filter(|_| from == VICTIM) {
         Some(Message::Chunk { block, .. }) => heard.lock().push(block),
         Some(Message::AvailabilityVote(availability_vote)) => {
-            heard.lock().push(availability_vote.block)
+            heard.lock().push(availability_vote.saving.block)
         }
         _ => {}
     });
@@ -185,10 +185,11 @@ fn clients_who_ask_for_blocks_that_do_not_exist_leave_lookups_for_repair() {
 #[test]
 fn asks_for_availability_votes_are_dear_and_get_a_quarter_of_the_queue() {
     simulate(&Setup { period_heights: 10_000, ..Setup::new(22, 4) }, async |world| {
-        let old = old_blocks(world, 90).await;
+        old_blocks(world, 90).await;
+        let old = Vec::from_iter(world.checker().saved().iter().map(|it| it.header.saving()));
         let asks = |peers: u16, tick: u64| {
             let ask =
-                |tick| old.iter().map(move |&block| Message::AskAvailabilityVote { block, tick });
+                |tick| old.iter().map(move |&saving| Message::AskAvailabilityVote { saving, tick });
             (0..peers).cycle().zip(ask(tick).chain(ask(tick + 1))).collect()
         };
         let tick = silence_backers(world).await;
@@ -267,7 +268,7 @@ fn replayed_spreads_are_as_dear_as_asks() {
             if let (VICTIM, Lane::Duty, Ok(Message::AvailabilityVote(availability_vote))) =
                 (from, lane, decode(bytes))
             {
-                heard.lock().push(availability_vote.block);
+                heard.lock().push(availability_vote.saving.block);
             }
         });
         // One liar, within its budget. With more keys than `AVAILABILITY_VOTES_KEPT`, each is

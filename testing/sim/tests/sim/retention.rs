@@ -137,7 +137,8 @@ fn asking_for_availability_votes_keeps_no_chunk_past_its_day() {
         world.age_until(day_over_ms - HOUR_MS).await;
         restart_all(world).await;
         let tick = world.handle(1).unwrap().state().tick();
-        let bytes = encode(&Message::AskAvailabilityVote { block: truth.id(), tick }).into();
+        let bytes =
+            encode(&Message::AskAvailabilityVote { saving: truth.header.saving(), tick }).into();
         world.net().inject(Packet { from: 0, to: 1, lane: Lane::Duty, bytes });
         world.run_for(1000).await;
         world.require(world.holds(1, &truth), "it is held when it is asked for");
@@ -380,7 +381,7 @@ fn late_sibling(final_for_ms: u64) -> (bool, Option<Missing>) {
         let voters = Arc::new(Mutex::new(BTreeSet::new()));
         let (heard, block) = (voters.clone(), late.id());
         world.net().tap(move |from, _, bytes| {
-            if matches!(decode(bytes), Ok(Message::AvailabilityVote(vote)) if vote.block == block) {
+            if matches!(decode(bytes), Ok(Message::AvailabilityVote(vote)) if vote.saving.block == block) {
                 heard.lock().insert(from);
             }
         });

@@ -24,7 +24,7 @@ fn sent_after(h: &mut Harness, distribution: &mut Distribution, ms: u64) -> Vec<
 fn vote(h: &mut Harness, distribution: &mut Distribution, block: &Block, from: &[ValidatorIndex]) {
     for &holder in from {
         let (keys, tick) = (&h.net.keys[usize::from(holder)], h.ctx.state.tick());
-        let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, tick);
+        let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.header.saving(), tick);
         distribution.on_availability_vote(&mut h.ctx, holder, &vote);
     }
 }
@@ -126,7 +126,7 @@ fn holders_whose_votes_came_before_the_bundle_are_sent_nothing() {
     let mut h = Harness::new(VALIDATORS);
     let block = h.block(&chain(0), 1000);
     let (keys, tick) = (&h.net.keys[5], h.ctx.state.tick());
-    let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.id, tick);
+    let vote = AvailabilityVote::new(&h.ctx.validator_set, keys, block.header.saving(), tick);
     let (backers, early) = (vec![0, 1, 2], [(5, &vote)]);
     let mut distribution =
         Distribution::start(&mut h.ctx, block.header, block.encoding, backers, &early);
@@ -202,7 +202,8 @@ fn a_holder_that_voted_for_another_tick_is_asked_for_ours() {
     let mut h = Harness::new(VALIDATORS);
     let (mut distribution, block) = start(&mut h, [0, 1, 2]);
     h.sent();
-    let vote = AvailabilityVote::new(&h.ctx.validator_set, &h.net.keys[7], block.id, 1);
+    let vote =
+        AvailabilityVote::new(&h.ctx.validator_set, &h.net.keys[7], block.header.saving(), 1);
     distribution.on_availability_vote(&mut h.ctx, 7, &vote);
     let sent = h.sent();
     assert!(

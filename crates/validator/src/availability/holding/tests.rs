@@ -23,7 +23,7 @@ fn deliver(h: &mut Harness, holder: &mut Holder, delivery: ChunkDelivery) -> boo
 
 fn sync(h: &mut Harness, holder: &mut Holder, block: &Block) {
     let (held, tick) = (h.hold(block.id), h.ctx.state.tick());
-    holder.on_held(&mut h.ctx, tick, block.id, Some(held));
+    holder.on_held(&mut h.ctx, tick, block.header.saving(), Some(held));
 }
 
 /// A holder whose chunk of a block is on its way to the disk.
@@ -44,7 +44,7 @@ fn one_write_brings_the_vote_to_every_backer_who_asked_meanwhile() {
 
     sync(&mut h, &mut holder, &block);
     let [(to, Message::AvailabilityVote(vote))] = &h.sent()[..] else { panic!("no vote") };
-    assert_eq!((&to[..], vote.block), (&[1, 2, 3][..], block.id));
+    assert_eq!((&to[..], vote.saving.block), (&[1, 2, 3][..], block.id));
 }
 
 #[test]
@@ -84,11 +84,11 @@ fn a_vote_is_repeated_only_while_its_chunk_is_still_here() {
     sync(&mut h, &mut holder, &block);
     h.sent();
     let tick = h.ctx.state.tick();
-    holder.on_ask(&mut h.ctx, 4, block.id, tick);
+    holder.on_ask(&mut h.ctx, 4, block.header.saving(), tick);
     assert!(matches!(&h.sent()[..], [(to, Message::AvailabilityVote(_))] if to == &[4]));
 
     h.lose_chunk(block.id);
-    holder.on_ask(&mut h.ctx, 4, block.id, tick);
+    holder.on_ask(&mut h.ctx, 4, block.header.saving(), tick);
     assert!(h.ctx.effects.is_empty());
 }
 
@@ -120,7 +120,8 @@ fn signed_again(peers: std::ops::Range<u8>) -> usize {
     for (peer, number) in peers.flat_map(|peer| (0..100).map(move |number| (peer, number))) {
         let block = BlockId(lattice_protocol::Digest::of("block", &(peer, number)).0);
         h.hold(block);
-        holder.on_ask(&mut h.ctx, peer.into(), block, 0);
+        let saving = h.saving(block);
+        holder.on_ask(&mut h.ctx, peer.into(), saving, 0);
     }
     h.jobs().len()
 }
@@ -134,7 +135,7 @@ fn asking_for_votes_uses_up_a_peers_budget_and_at_most_a_quarter_of_the_room() {
 /// Whether an ask for the present tick has the holder sign.
 fn signs_again(h: &mut Harness, holder: &mut Holder, block: &Block) -> bool {
     let tick = h.ctx.state.tick();
-    holder.on_ask(&mut h.ctx, 4, block.id, tick);
+    holder.on_ask(&mut h.ctx, 4, block.header.saving(), tick);
     !h.jobs().is_empty()
 }
 
@@ -145,7 +146,7 @@ fn a_holder_signs_for_free_for_half_an_hour_and_never_for_a_tick_that_has_lapsed
     h.net.tick(VOTE_TICKS + 1);
     h.follow();
     h.sent();
-    holder.on_ask(&mut h.ctx, 4, block.id, 0);
+    holder.on_ask(&mut h.ctx, 4, block.header.saving(), 0);
     assert!(h.ctx.effects.is_empty());
     h.age(1_799_999);
     assert!(signs_again(&mut h, &mut holder, &block));
@@ -162,7 +163,7 @@ fn a_holder_whose_tick_ends_during_the_write_signs_for_both() {
     let held = h.hold(block.id);
     h.net.tick(1);
     h.follow();
-    holder.on_held(&mut h.ctx, 0, block.id, Some(held));
+    holder.on_held(&mut h.ctx, 0, block.header.saving(), Some(held));
     let tick = |(_, sent)| if let Message::AvailabilityVote(vote) = sent { vote.tick } else { 9 };
     assert_eq!(Vec::from_iter(h.sent().into_iter().map(tick)), [0, 1]);
 }

@@ -213,7 +213,7 @@ fn headers_with_far_numbers_cost_one_lookup_each_and_all_stay() {
     for number in 1..=1000 {
         let mut header = net.block(serial).header.clone();
         header.body.number = number;
-        list.insert((number, header.body.id()), header);
+        list.insert((number, header.body.id()), vec![header]);
         forget_final(&mut list, |header| {
             lookups.set(lookups.get() + 1);
             header.number <= 10
@@ -229,4 +229,38 @@ fn headers_with_far_numbers_do_not_displace_a_saved_block() {
     for last in [Step::Asked, Step::Restart] {
         assert!(is_listed_after(&[Step::Asked, Step::Saved, far, last]));
     }
+}
+
+/// Bug 1400. Liars have a certificate's votes only from holders who can show that key's signature.
+#[test]
+fn a_vote_needs_its_producers_signature_on_disk_and_no_other_key_displaces_that() {
+    deterministic::Runner::default().start(async |context| {
+        let (net, disk) = (Net::new(4, 1), SimDisk::new(0));
+        let open = async |name: &'static str, keys| {
+            let config =
+                Config { name: name.into(), version: 1, segment_bytes: 1 << 20, segment_ms: 1 };
+            let context = WithDisk::new(context.child(name), disk.clone());
+            SegmentStore::open_for(context, config, keys).await.unwrap()
+        };
+        let (store, archive) =
+            (open("chunks", Keys::Whole).await, open("archive", Keys::Pairs).await);
+        let rulings = Archive::new(archive, crate::ArchiveKeys::new(&net.keys[0].seed), None);
+        let start = || Chunks::new(store.clone(), rulings.coverage.clone());
+        let (code, chunks) = (code(&net.validator_set), start());
+        let encoding = code.encode(b"any");
+        let chunk = code.prove(&encoding.root(), 3, encoding.chunk(0)).unwrap();
+        let old = net.sign(net.header(&chain(0), 0));
+        let new = SignedHeader::new(&net.validator_set, &net.registrar, old.body.clone());
+        chunks.hold(old.clone(), chunk.clone(), 0, 0).await.unwrap();
+        assert!(chunks.confirm(new.saving(), 0).await.unwrap().is_none());
+        for header in [&new, &old] {
+            chunks.hold(header.clone(), chunk.clone(), 0, 0).await.unwrap();
+        }
+        for chunks in [chunks, start()] {
+            assert_eq!(listed(&chunks).await, [new.clone(), old.clone()]);
+            for header in [&new, &old] {
+                assert!(chunks.confirm(header.saving(), 0).await.unwrap().is_some());
+            }
+        }
+    });
 }

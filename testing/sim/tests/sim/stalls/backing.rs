@@ -6,7 +6,7 @@ use crate::play::{
 use futures::{FutureExt, future::join};
 use lattice_net::Lane;
 use lattice_protocol::{
-    AvailabilityVotes, BlockId, Candidate, Entry, SavedCertificate, decode, encode,
+    AvailabilityVotes, Candidate, Entry, SavedCertificate, Saving, decode, encode,
 };
 use lattice_sim::{Fate, Packet, World, simulate};
 use lattice_validator::{HandIn, wire::Message};
@@ -47,16 +47,16 @@ fn repeated_hand_ins_hold_up_no_other_chain() {
 }
 
 /// Validator 0 asks every holder to sign for the next tick, as they do around a tick's end.
-async fn certify_for_the_next_tick(world: &mut World, block: BlockId) -> SavedCertificate {
+async fn certify_for_the_next_tick(world: &mut World, saving: Saving) -> SavedCertificate {
     let tick = state(world, 0).tick() + 1;
-    let votes = Arc::new(Mutex::new(AvailabilityVotes::new(block, tick)));
+    let votes = Arc::new(Mutex::new(AvailabilityVotes::new(saving, tick)));
     let heard = votes.clone();
     world.net().tap(move |from, lane, message| {
         if let (Lane::Duty, Ok(Message::AvailabilityVote(vote))) = (lane, decode(message)) {
             heard.lock().add(from, &vote);
         }
     });
-    let ask: bytes::Bytes = encode(&Message::AskAvailabilityVote { block, tick }).into();
+    let ask: bytes::Bytes = encode(&Message::AskAvailabilityVote { saving, tick }).into();
     for to in world.validator_set().thresholds().indices() {
         world.net().inject(Packet { from: 0, to, lane: Lane::Duty, bytes: ask.clone() });
     }
@@ -86,7 +86,7 @@ fn a_certificate_for_the_next_tick_does_not_make_its_block_wait() {
             world.handle(backer).unwrap().hand_in(hand_in).await.unwrap()
         };
         let (candidate, _) = join(ask(liars[0]), ask(liars[1])).await;
-        let saved = certify_for_the_next_tick(world, truth.id()).await;
+        let saved = certify_for_the_next_tick(world, truth.header.saving()).await;
         world.require(world.checker().ending(truth.id()).is_none(), "it is not included yet");
         let postdated = Entry::Candidate(Box::new(Candidate { saved, ..candidate }));
         world.handle(honest).unwrap().consensus().submit(postdated);
