@@ -236,8 +236,7 @@ def step_of(header):
 def next_rules(info):
     """What the next block to be included may name."""
     number = info["included"]["number"] + 1
-    outgoing = [it["rules"]["hash"] for it in info.get("outgoing", ()) if it["rules"]["from_number"] <= number <= it["last_number"]]
-    return [[it["hash"] for it in info["schedule"] if it["from_number"] <= number][-1], *outgoing]
+    return [it["hash"] for it in info["schedule"] if it["from_number"] <= number <= (number if it["last_number"] is None else it["last_number"])]
 
 
 @rule

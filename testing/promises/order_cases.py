@@ -25,7 +25,8 @@ ORDERS = [
     ("registrar", "limits --fuel 100000", FINAL),
     ("registrar", "limits --fuel 100000 --from 20", EITHER),
     ("registrar", "limits --fuel 2000000000", FINAL),
-    ("registrar", "limits --cpu-ms 1", EITHER),
+    ("registrar", "limits --cpu-ms 1", FINAL),
+    ("registrar", "limits --cpu-ms 1 --from 20", EITHER),
     ("registrar", "limits --cpu-ms 4000", FINAL),
     ("registrar", "limits --interval-ms 100 --mean-cpu-ms 400", FINAL),
     ("registrar", "limits --interval-ms 600000", FINAL),
@@ -35,7 +36,7 @@ ORDERS = [
     ("registrar", "limits --burst 256 --module-quota 1000", FINAL),
     ("registrar", "suspend", FINAL),
     ("owner", "limits --fuel 100000", FINAL),
-    ("owner", "limits --cpu-ms 1", EITHER),
+    ("owner", "limits --cpu-ms 1", FINAL),
     ("owner", "limits --mean-cpu-ms 1 --interval-ms 600000", FINAL),
     ("owner", "upgrade other.wat", FINAL),
     ("owner", "upgrade other.wat --from 20", EITHER),
@@ -121,12 +122,12 @@ def every_order(net: Net) -> bool:
 
 @case("landing")
 def cut_time(net: Net) -> bool:
-    """A cut of fuel spares the blocks of the window, and one of time drops those that are too slow (bug 1022)."""
-    orders = [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1", EITHER)]
+    """A cut of fuel spares the queue, and one of time that names a block leaves none in doubt (bug 1022)."""
+    orders = [("registrar", "limits --fuel 100000", FINAL), ("owner", "limits --cpu-ms 1 --from 5", EITHER)]
     return against_a_queue(net, orders, 10, 250)
 
 
-@case("long", open_bug=303)
+@case("long")
 def cut_time_spares_a_queue(net: Net) -> bool:
     """A cut of time drops no block that has got 200 (bug 303)."""
     return against_a_queue(net, [("owner", "limits --cpu-ms 1", FINAL)], 30, 250)
@@ -141,7 +142,8 @@ def spared_queue(net: Net) -> bool:
     # Bugs 1570 and 1576: a rejected upgrade gives no other order.
     before = net.cli("chain", "show", "idle")["got"]
     refused = net.cli("chain", "upgrade", "idle", padded(net, "huge.wat", 300_000), "--from", 1, "--key", "owner.key")
-    assert refused["code"] == 1 and net.cli("chain", "show", "idle")["got"]["outgoing"] == before["outgoing"] != []
+    assert refused["code"] == 1 and net.cli("chain", "show", "idle")["got"]["schedule"] == before["schedule"]
+    assert len(before["schedule"]) == 2
     order(net, "idle", "owner", "upgrade second.wat --from 1")
     order(net, "idle", "owner", f"upgrade {padded(net, 'third.wat', 100_002)}")
     return held

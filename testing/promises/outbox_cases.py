@@ -195,7 +195,7 @@ def letter_for_two_comes_back(net: Net) -> bool:
     return b"for the cafe" in bank.insist("/outbox/cafe?after=0").body
 
 
-@case("long", open_bug=2095)
+@case("long")
 def cut_below_mail(net: Net) -> bool:
     """A cut that is too deep for mail is refused, or a raise before it begins undoes it (P68; bug 2095)."""
     begin(net, 86400)

@@ -50,7 +50,7 @@ fn the_successor_starts_with_all_that_the_old_network_had() {
     );
     assert_eq!((idle.sequence, idle.registrar_sequence), (2, 6));
     assert_eq!(barred.upload().unwrap().received(), 64 << 10);
-    let fuel = idle.schedule().map(|(from, it)| (from, it.rules.limits.fuel));
+    let fuel = idle.info().schedule.into_iter().map(|it| (it.from_number, it.limits.fuel));
     assert!(fuel.eq([(2, 1_000_000_000), (3, 5_000_000)]));
     assert!(idle.is_suspect(&idle.producers[0]) && !busy.is_suspect(&busy.producers[0]));
 

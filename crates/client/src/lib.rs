@@ -7,6 +7,7 @@
 mod authorities;
 mod chain_updates;
 mod chains;
+mod choice;
 mod connections;
 mod copies;
 mod deliver;
@@ -42,6 +43,7 @@ pub mod workers;
 
 pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
+pub use choice::chosen;
 pub use connections::connections;
 pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, describes};

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use lattice_http::only_final;
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, MAX_BUNDLE_BYTES, Proof, ProofError, Rules, RulingKind,
-    ValidatorIndex,
+    TimedRules, ValidatorIndex,
 };
 use std::time::Duration;
 
@@ -36,22 +36,31 @@ fn raise_alarm(error: &ProofError) {
 }
 
 impl Client {
-    /// The rules with this hash, which a block of the chain may still name.
+    /// The rules of the terms with this hash, which a block of the chain may still name.
     pub async fn rules(
         &self,
         chain: &ChainName,
         number: u64,
         hash: Digest,
     ) -> Result<Rules, Error> {
-        let known =
-            self.validator_set().genesis().chains.iter().filter(|known| known.name == *chain);
-        if let Some(rules) = known.map(|known| &known.rules).find(|rules| rules.hash() == hash) {
-            return Ok(rules.clone());
+        Ok(self.timed_rules(chain, number, hash).await?.rules)
+    }
+
+    /// The same, with their time.
+    pub async fn timed_rules(
+        &self,
+        chain: &ChainName,
+        number: u64,
+        hash: Digest,
+    ) -> Result<TimedRules, Error> {
+        let mut known = self.validator_set().genesis().chains.iter();
+        if let Some(first) = known.find(|it| it.name == *chain && it.terms().hash() == hash) {
+            return Ok(first.timed_rules());
         }
         let hint = self.hint(Duration::ZERO);
         let path = &format!("/v1/chains/{chain}/rules?{hint}number={number}&hash={hash}");
         let ask = |at| async move {
-            let is_it = |rules: &Rules| rules.hash() == hash;
+            let is_it = |rules: &TimedRules| rules.hash() == hash;
             let rules = self.get_large(at, path, is_it).await.map_err(without_not_final)?;
             let other = || Code::WrongRules.because("that block must name other rules").into();
             is_it(&rules).then_some(rules).ok_or_else(other)

@@ -3,7 +3,7 @@
 use crate::{Code, Problem, Work};
 use bytes::Bytes;
 use lattice_executor::{Fault, Invalid, Limits, Mail, Outcome, Program, Refused, mail::Outbox};
-use lattice_protocol::{Digest, Head, PartCount, Rules, RunTime};
+use lattice_protocol::{Digest, Head, PartCount, Rules, RunTime, TimedRules};
 use lattice_sandbox::{Run, Sandbox, Spent};
 use parking_lot::Mutex;
 use std::{
@@ -23,10 +23,10 @@ const COMPILING_TIME: Duration = Duration::from_secs(5);
 
 /// Rules that were fetched or are on their way, by hash. Those unused for longest make room.
 #[derive(Default)]
-pub(crate) struct Fetched(Mutex<VecDeque<(Digest, Arc<OnceCell<Rules>>)>>);
+pub(crate) struct Fetched(Mutex<VecDeque<(Digest, Arc<OnceCell<TimedRules>>)>>);
 
 impl Fetched {
-    pub fn place(&self, hash: Digest) -> Arc<OnceCell<Rules>> {
+    pub fn place(&self, hash: Digest) -> Arc<OnceCell<TimedRules>> {
         let mut all = self.0.lock();
         let known = all.iter().position(|kept| kept.0 == hash).and_then(|at| all.remove(at));
         let place = known.map(|kept| kept.1).unwrap_or_default();
@@ -211,7 +211,7 @@ impl Runner {
     }
 
     fn program(&self, rules: &Rules, limits: Limits) -> Result<Program, Refused> {
-        let hash = rules.hash();
+        let hash = key(rules);
         if let Some((_, program)) = self.programs.lock().iter().find(|kept| kept.0 == hash) {
             return Ok(program.clone());
         }
@@ -223,7 +223,12 @@ impl Runner {
     }
 }
 
+/// What prepared code is kept under. It does not depend on a block's time.
+fn key(rules: &Rules) -> Digest {
+    rules.terms(0).hash()
+}
+
 fn sandbox_rules(rules: &Rules) -> lattice_sandbox::Rules {
     let limits = Limits { fuel: rules.limits.fuel, memory_bytes: rules.limits.memory_bytes };
-    lattice_sandbox::Rules { hash: rules.hash().0, module: rules.module.clone(), limits }
+    lattice_sandbox::Rules { hash: key(rules).0, module: rules.module.clone(), limits }
 }

@@ -8,7 +8,7 @@ use crate::{
     Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
 };
 use lattice_protocol::{
-    BlockId, ChainName, Header, Line, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
+    BlockId, ChainInfo, ChainName, Header, Line, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,7 +37,8 @@ pub struct Crossing {
     pub client: Client,
     /// The same epoch. It may close in its turn, and the twins then cross again.
     asking: Client,
-    has_chain: bool,
+    /// The chain as it has arrived, unless this epoch does not know it.
+    terms: Option<ChainInfo>,
     final_number: u64,
     /// Blocks that are known to have lost their numbers to rivals. Those with lines need no such record.
     losers: BTreeSet<BlockId>,
@@ -58,10 +59,10 @@ impl Client {
 
     async fn arrival(mut self, chain: &ChainName) -> Crossing {
         let mut pause = PAUSE;
-        let (has_chain, final_number) = loop {
+        let terms = loop {
             match self.any_tip(chain).await {
-                Ok(proven) => break (true, proven.info.finalized.number),
-                Err(error) if error.code() == Some(Code::UnknownChain) => break (false, 0),
+                Ok(proven) => break Some(proven.info),
+                Err(error) if error.code() == Some(Code::UnknownChain) => break None,
                 Err(_) => {}
             }
             tokio::select! {
@@ -69,9 +70,10 @@ impl Client {
                 () = sleep(pause) => pause = LONGEST_PAUSE.min(pause + pause / 4),
             }
         };
-        let asking = self.as_past();
+        let (asking, final_number) =
+            (self.as_past(), terms.as_ref().map_or(0, |it| it.finalized.number));
         let (losers, lines, twins) = Default::default();
-        Crossing { client: self, asking, has_chain, final_number, losers, lines, twins }
+        Crossing { client: self, asking, terms, final_number, losers, lines, twins }
     }
 
     /// Every tip of this epoch is past all that the earlier ones have finalized, so it need not be current.
@@ -149,12 +151,13 @@ impl Crossing {
             self.losers.extend(twin.is_none().then(|| old.id()));
             return Ok(twin.unwrap_or(old));
         }
-        let (header, stated) = (old.clone(), old.parent_tip());
+        let rules = self.terms.as_ref().map_or(old.rules, |it| it.renamed(old.rules));
+        let (header, stated) = (Header { rules, ..old.clone() }, old.parent_tip());
         let line = self.lines.get(&parent).copied().unwrap_or(stated.line);
         let parent = Tip { id: parent, line, ..stated };
         let twin = blocking(move || twin(&validator_set, &header, parent, &bundle)).await;
         // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.
-        let is_first = old.number == self.final_number + 1 && self.has_chain;
+        let is_first = old.number == self.final_number + 1 && self.terms.is_some();
         Ok(if twin != old && is_first && self.is_barred(&old).await? { old } else { twin })
     }
 

@@ -42,7 +42,7 @@ impl Network {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, key) = (listener.local_addr().unwrap(), SigningKey::new(&Seed([1; 32])));
         let own = Registration::new(chain(0), key.public(), rules(0));
-        let (origin, hash, bundle) = (own.origin(), own.rules.hash(), Bytes::from("bundle"));
+        let (origin, hash, bundle) = (own.origin(), own.terms().hash(), Bytes::from("bundle"));
         let place = |index| (String::new(), format!("http://{address}/{index}"));
         let rng = &mut StdRng::seed_from_u64(0);
         let founded = deal(rng, VALIDATORS, Params::default(), vec![own], place);

@@ -7,6 +7,7 @@ use super::{
     parents::{doubt, follows},
     repeats::in_doubt,
     rivals::{has_another_head, kept_out_by, leads_elsewhere, parent_failed},
+    terms::Wanted,
     twins::{Fate, post_again_after},
     wishes::{Asked, has_another_envelope},
 };
@@ -34,6 +35,7 @@ pub(super) struct Post {
     pub bundle: Bytes,
     pub parent: Option<BlockId>,
     pub head: Option<Head>,
+    pub rules: Option<Wanted>,
     pub work: Work,
     pub arrived: Instant,
     /// Whether it must go by all that was final when it arrived, if its poster has said.
@@ -63,6 +65,11 @@ impl Post {
         self.head.is_none_or(|head| head == header.head)
             && (is_bare || Opened::new(&self.bundle).is_ok_and(is_met))
     }
+}
+
+fn vet_size(bundle: &[u8], limit: u32) -> Result<(), Problem> {
+    let too_large = || Code::TooLarge.because(format!("a bundle may have at most {limit} bytes"));
+    (bundle.len() <= limit as usize).then_some(()).ok_or_else(too_large)
 }
 
 impl Gateway {
@@ -127,8 +134,7 @@ impl Gateway {
                 ledger.newest(&terms).filter(|_| has_room && ledger.readiness().is_ok())?;
             (terms, parent)
         };
-        let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes as usize;
-        if post.parent.is_some_and(|named| named != parent.id) || post.bundle.len() > limit {
+        if post.parent.is_some_and(|named| named != parent.id) {
             return None;
         }
         self.draft(&terms, parent, post.clone()).await.ok()
@@ -192,6 +198,8 @@ impl Gateway {
             return Ok(status);
         }
         self.fits_the_gap(&draft).await?;
+        let may_begin = self.ledger.borrow().may_begin(&terms, &draft.header.body);
+        may_begin.map_err(|full| self.turn_away(full))?;
         self.is_still_newest(parent)?;
         self.change(|ledger| ledger.doomed.remove(&draft.id()));
         self.enqueue(draft).await
@@ -208,6 +216,7 @@ impl Gateway {
 
     /// Writes a block down, and begins its delivery. The caller holds `writing`.
     pub(super) async fn enqueue(self: &Arc<Self>, draft: Draft) -> Result<BlockStatus, Problem> {
+        self.note_exposure(&draft.header.body).await?;
         // The record of its drop must tell the next start the same.
         let is_slow = self.ledger.borrow().doomed.contains(&draft.id());
         let write = if is_slow { Disk::restore } else { Disk::accept };
@@ -344,36 +353,28 @@ impl Gateway {
             return Err(self.turn_away(terms_are_old()));
         }
         self.may_produce(terms)?;
-        let limit = terms.rules_at(parent.number + 1).limits.bundle_bytes;
-        if post.bundle.len() > limit as usize {
-            return Err(Code::TooLarge.because(format!("a bundle may have at most {limit} bytes")));
-        }
+        let limits = terms.choices(parent.number + 1).map(|it| it.limits.bundle_bytes);
+        vet_size(&post.bundle, limits.max().unwrap_or(0))?;
         let has_room = self.ledger.borrow().has_room(terms);
         has_room.map_err(|full| self.turn_away(full))
     }
 
-    pub(super) async fn draft(
+    /// `terms` have [only one set](crate::terms::under) of rules.
+    pub(super) async fn draft_under(
         &self,
         terms: &ChainInfo,
         parent: Tip,
         post: Post,
     ) -> Result<Draft, Problem> {
-        let (number, Post { bundle, head, work, prepared, .. }) = (parent.number + 1, post);
-        let hash = terms.rules_at(number).hash;
-        let fits = |Draft { header, chain_updates, .. }: &Draft| {
-            header.body.extends(&parent) && header.body.rules == hash
-                // An order may have cut its time.
-                && *chain_updates == Some(terms.chain_updates())
-        };
-        if let Some(draft) = prepared.filter(fits) {
-            return Ok(draft);
-        }
+        let (number, Post { bundle, head, work, .. }) = (parent.number + 1, post);
+        let hash = terms.rules;
+        vet_size(&bundle, terms.limits.bundle_bytes)?;
         let (opened, mail) = self.open_post(terms, parent, &bundle, work).await?.unzip();
         let head = match head {
             Some(head) => head,
             None => {
                 let rules = self.rules_soon(number, hash).await?;
-                let time = (work, terms.allowance.reservation.cpu_ms);
+                let time = (work, terms.rules_at(number).cpu_ms);
                 let (client, bundle) = (self.client.clone(), bundle.clone());
                 let run = blocking(move || match opened {
                     Some(opened) => {

@@ -20,7 +20,9 @@ use lattice_http::{
     server::{Caller, Hint, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, Rules, ValidatorSet};
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules, ValidatorSet,
+};
 use std::{
     collections::BTreeMap,
     fs,
@@ -278,7 +280,7 @@ impl Reads for Newest {
         name: &ChainName,
         number: Option<u64>,
         hash: Option<Digest>,
-    ) -> Result<Rules, Problem> {
+    ) -> Result<TimedRules, Problem> {
         self.0.across(|it| async move { Reads::rules(&*it, name, number, hash).await }).await
     }
 
@@ -310,6 +312,10 @@ impl Reads for Newest {
 
     async fn kept_header(&self, name: &ChainName, number: u64) -> Result<Option<Header>, Problem> {
         self.0.newest().kept_header_at(name, number).await
+    }
+
+    async fn schedule(&self, name: &ChainName) -> Result<Vec<RulesInfo>, Problem> {
+        self.0.newest().known_schedule(name).await
     }
 
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {

@@ -33,6 +33,7 @@ mod rollback;
 mod rounds;
 mod routes;
 mod rules;
+mod terms;
 mod twin_files;
 mod twins;
 mod wishes;

@@ -10,6 +10,7 @@ use crate::{
     disk::{Disk, at, name_of, sealed, unsealed},
     ledger::lacks,
     restore::set_aside,
+    terms::under,
 };
 use lattice_client::{Draft, blocking};
 use lattice_http::{Problem, wire::ChainInfo};
@@ -72,11 +73,12 @@ impl Gateway {
             let missing = ledger.missing().filter(|it| it.number == number).map(|it| it.id);
             missing.or(ledger.damaged.get(&number).copied())
         };
-        let Some(lost) = lost.filter(|_| self.may_produce(terms).is_ok()) else { return Ok(None) };
-        for old in terms.outgoing.iter().filter(|it| it.last_number >= number) {
-            let (rules, limits) = (old.rules.hash, old.rules.limits);
-            let then = ChainInfo { rules, limits, schedule: Vec::new(), ..terms.clone() };
-            match self.draft(&then, parent, post.clone()).await {
+        let has_a_choice = terms.choices(number).count() > 1;
+        let Some(lost) = lost.filter(|_| has_a_choice && self.may_produce(terms).is_ok()) else {
+            return Ok(None);
+        };
+        for old in terms.choices(number) {
+            match self.draft_under(&under(terms, old), parent, post.clone()).await {
                 Ok(draft) if draft.id() == lost || self.had_id(draft.clone(), lost).await => {
                     self.epoch.originals.lock().insert(draft.id(), lost);
                     return Ok(Some(draft));

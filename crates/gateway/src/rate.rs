@@ -26,7 +26,7 @@ impl Spent {
     fn spent_ms(&self, terms: &ChainInfo, now: Instant) -> u64 {
         let left = |(ms, at): (u64, _)| {
             let most_ms =
-                burst_ms(terms) + debt_ms(terms, lattice_relay::most_weight_ms(&terms.allowance));
+                burst_ms(terms) + debt_ms(terms, lattice_relay::most_weight_ms(&terms.reserved()));
             ms.min(most_ms).saturating_sub(now.duration_since(at).as_millis() as u64)
         };
         self.0.map_or(0, left)
@@ -49,10 +49,10 @@ impl Ledger {
         let known_ms = |number| {
             let ended = || self.final_proof(&terms.name, number).map(|it| &it.header);
             let header = self.alive.get(&number).map(|it| &it.header).or_else(ended)?;
-            Some(lattice_relay::weight_ms(&terms.allowance, header))
+            Some(lattice_relay::weight_ms(terms, header))
         };
         let weight_ms =
-            |number| known_ms(number).unwrap_or(lattice_relay::most_weight_ms(&terms.allowance));
+            |number| known_ms(number).unwrap_or(lattice_relay::most_weight_ms(&terms.reserved()));
         let seen = self.terms.as_ref().map_or(0, |last| last.included.number);
         // All that a start finds may have been included just now.
         let numbers = (seen + 1..=terms.included.number).rev().take(terms.burst as usize);
@@ -74,7 +74,7 @@ impl Ledger {
         let Some(terms) = self.terms.as_ref().ok().filter(|it| it.included == header.tip()) else {
             return;
         };
-        let weight_ms = lattice_relay::weight_ms(&terms.allowance, header);
+        let weight_ms = lattice_relay::weight_ms(terms, header);
         let most_ms = (burst_ms(terms) + debt_ms(terms, weight_ms)).saturating_sub(age_ms);
         let now = Instant::now();
         let [known_ms, feared_ms] =
@@ -87,10 +87,19 @@ impl Ledger {
     /// a longer interval has given that up, and only the length of its queue is limited.
     fn would_wait_long(&self, terms: &ChainInfo, spent: Spent) -> bool {
         let interval_ms = u64::from(terms.interval_ms);
+        interval_ms < CREDIT_MS && self.wait_ms(terms, spent) > CREDIT_MS
+    }
+
+    /// How long a new block would wait for the chain's rate.
+    pub(super) fn rate_wait_ms(&self, terms: &ChainInfo) -> u64 {
+        self.wait_ms(terms, self.rate.known)
+    }
+
+    fn wait_ms(&self, terms: &ChainInfo, spent: Spent) -> u64 {
         let waiting = self.alive.range(terms.included.number + 1..);
-        let weights = waiting.map(|(_, it)| lattice_relay::weight_ms(&terms.allowance, &it.header));
+        let weights = waiting.map(|(_, it)| lattice_relay::weight_ms(terms, &it.header));
         let due_ms = weights.fold(spent.spent_ms(terms, Instant::now()), u64::saturating_add);
-        interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(terms) - interval_ms
+        due_ms.saturating_add(terms.interval_ms.into()).saturating_sub(burst_ms(terms))
     }
 
     pub(super) fn has_room(&self, terms: &ChainInfo) -> Result<(), Problem> {

@@ -6,6 +6,7 @@ use super::{
     crossing::{Newest, as_asked},
     repeats::in_doubt,
     rivals::has_another_head,
+    terms::{Wanted, unconfirmed},
     wishes::{Asked, has_another_envelope},
 };
 use axum::{
@@ -115,6 +116,10 @@ struct Options {
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
     head: Option<Head>,
+    /// The hash of the rules that it was made for, that of their module, or `newest`. By default the
+    /// newest, unless only the old ones give its `head`.
+    #[param(value_type = Option<String>)]
+    rules: Option<Wanted>,
     /// In how many parts validators check it at once, up to 8. By default one.
     parts: Option<PartCount>,
     /// Its CPU time on the reference core. By default, and at most, all that the chain is allowed.
@@ -163,6 +168,7 @@ async fn post_block(
             bundle: bundle.clone(),
             parent,
             head: options.head,
+            rules: options.rules,
             work: Work {
                 cpu_ms: options.cpu_ms.map(u32::from),
                 parts: options.parts.unwrap_or_default(),
@@ -210,10 +216,16 @@ async fn post_block(
         Some(Awaited::Saved) => Stage::Saved,
         Some(Awaited::Final) => Stage::Final,
     };
+    let limit = options.wait.map_or(0, |_| options.wait_ms.unwrap_or(DEFAULT_WAIT_MS));
+    let (limit, began) = (Duration::from_millis(limit.min(LONGEST_WAIT_MS)), Instant::now());
+    status = waiting
+        .hold(gateway.firm(status.clone(), limit))
+        .await
+        .map_err(|_| unconfirmed(&status))??;
     if status.stage < awaited {
-        let limit = options.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(LONGEST_WAIT_MS);
         // The block is accepted, so whatever cuts the wait short, the answer is its status.
-        let (id, limit) = (status.id, Duration::from_millis(limit));
+        let (id, limit) =
+            (status.replaces.unwrap_or(status.id), limit.saturating_sub(began.elapsed()));
         let reached = gateway.across(|it| async move {
             Some(as_asked(it.reached(it.present_id(id).await, awaited, limit).await?, id))
         });

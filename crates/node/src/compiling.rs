@@ -11,7 +11,7 @@ pub(crate) async fn ahead_of_blocks(config: &Config, validator: Handle) -> Infal
     let mut relay_blocks = validator.subscribe();
     loop {
         let state = validator.state();
-        let all = state.chains().flat_map(|chain| chain.schedule()).map(|it| it.1);
+        let all = state.chains().flat_map(|chain| chain.all_rules());
         let all = all.chain(state.awaited_rules()).map(|it| sandbox_rules(it));
         sandbox.expect(all.filter(|rules| !rules.module.is_empty()).collect());
         drop(state);

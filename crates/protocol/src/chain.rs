@@ -1,6 +1,6 @@
 //! A chain as the relay knows it: its name, its rules and its registration.
 
-use crate::{Allowance, BlockId, Digest, Head, Line, PublicKey, Reservation};
+use crate::{Allowance, BlockId, Digest, Head, Line, PublicKey, Reservation, Terms};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -153,22 +153,37 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub fn hash(&self) -> Digest {
-        Self::hash_of(self.module_hash(), self.limits)
-    }
-
-    /// The hash covers the module only by its own, so that new limits cost no pass over it.
-    pub fn hash_of(module: Digest, limits: Limits) -> Digest {
-        Digest::of("rules", &(module, limits))
+    /// What a header names, if its chain is allowed this time for a block.
+    pub fn terms(&self, cpu_ms: u32) -> Terms {
+        Terms { module: self.module_hash(), limits: self.limits, cpu_ms }
     }
 
     pub fn module_hash(&self) -> Digest {
-        Digest::of("module", &self.module)
+        Self::hash_module(&self.module)
     }
 
-    /// Room for this module and two waiting upgrades of its size, and for a small one to grow.
+    pub fn hash_module(module: &[u8]) -> Digest {
+        Digest::of("module", &module)
+    }
+
+    /// Room for this module, a waiting upgrade and an upload of its size, and for a small one to grow.
     pub fn usual_quota(&self) -> u32 {
         u32::try_from(3 * self.module.len()).unwrap_or(u32::MAX).max(256 << 10)
+    }
+}
+
+/// All that [`Terms`] stand for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TimedRules {
+    #[serde(flatten)]
+    pub rules: Rules,
+    /// The most time that a block may declare.
+    pub cpu_ms: u32,
+}
+
+impl TimedRules {
+    pub fn hash(&self) -> Digest {
+        self.rules.terms(self.cpu_ms).hash()
     }
 }
 
@@ -250,6 +265,15 @@ impl Registration {
     pub fn allowance(&self) -> Allowance {
         let Self { reservation, interval_ms, burst, module_quota, .. } = *self;
         Allowance { limits: self.rules.limits, reservation, interval_ms, burst, module_quota }
+    }
+
+    pub fn timed_rules(&self) -> TimedRules {
+        TimedRules { rules: self.rules.clone(), cpu_ms: self.reservation.cpu_ms }
+    }
+
+    /// Those of its first block.
+    pub fn terms(&self) -> Terms {
+        self.rules.terms(self.reservation.cpu_ms)
     }
 
     /// The parent of the chain's first block.

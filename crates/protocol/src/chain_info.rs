@@ -1,11 +1,13 @@
 //! A chain's tips and terms, as clients see them.
 
-use crate::{Allowance, ChainName, Digest, Header, Limits, PublicKey, Tip, ValidatorIndex};
+use crate::{
+    Allowance, ChainName, Digest, Header, Limits, PublicKey, Terms, Tip, ValidatorIndex, queue,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Rules, and the first block that must name them.
+/// A set of terms, and the blocks that may name them.
 #[derive(
     Clone,
     Copy,
@@ -20,26 +22,32 @@ use utoipa::ToSchema;
 )]
 pub struct RulesInfo {
     pub from_number: u64,
+    /// Null if they have no end yet.
+    pub last_number: Option<u64>,
+    /// What a header names. It covers the module, the limits and the time.
     pub hash: Digest,
+    /// The hash of the module alone.
+    pub module: Digest,
     pub limits: Limits,
+    /// The most time that a block may declare.
+    pub cpu_ms: u32,
 }
 
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
-)]
-pub struct OutgoingInfo {
-    pub rules: RulesInfo,
-    /// The last block that may name them.
-    pub last_number: u64,
+impl RulesInfo {
+    /// The highest number stands for no end.
+    pub fn new(terms: Terms, from_number: u64, last_number: u64) -> Self {
+        let Terms { module, limits, cpu_ms } = terms;
+        let last_number = (last_number < u64::MAX).then_some(last_number);
+        Self { from_number, last_number, hash: terms.hash(), module, limits, cpu_ms }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { module: self.module, limits: self.limits, cpu_ms: self.cpu_ms }
+    }
+
+    pub fn covers(&self, number: u64) -> bool {
+        self.from_number <= number && self.last_number.is_none_or(|last| number <= last)
+    }
 }
 
 /// A chain as the relay chain has it.
@@ -57,15 +65,13 @@ pub struct ChainInfo {
     pub backers: Vec<ValidatorIndex>,
     /// The rest of the last period's group, who may still back.
     pub spare_backers: Vec<ValidatorIndex>,
-    /// The hash of the rules that the next block to be included must name.
+    /// The hash of the newest rules that the next block to be included may name.
     pub rules: Digest,
     /// The limits of those rules.
     pub limits: Limits,
-    /// The rules of all blocks after the final one, oldest first.
+    /// The terms in force, and then those that orders have brought. Where two cover a number, its
+    /// producer chooses, but never goes back to earlier ones.
     pub schedule: Vec<RulesInfo>,
-    /// Replaced rules that blocks which were queued before the change may still name.
-    #[serde(default)]
-    pub outgoing: Vec<OutgoingInfo>,
     pub owner: PublicKey,
     pub producers: Vec<PublicKey>,
     pub interval_ms: u32,
@@ -112,19 +118,64 @@ impl ChainInfo {
         self.sequence.saturating_add(self.registrar_sequence)
     }
 
-    /// The rules of this block. If it names another hash, it cannot be included.
-    pub fn rules_of(&self, header: &Header) -> RulesInfo {
-        let is_named = |OutgoingInfo { rules, last_number }: &&OutgoingInfo| {
-            rules.hash == header.rules
-                && (rules.from_number..=*last_number).contains(&header.number)
-        };
-        self.outgoing.iter().find(is_named).map_or(self.rules_at(header.number), |it| it.rules)
+    /// The terms that block `number` may name, newest first. It must come after the final one.
+    pub fn choices(&self, number: u64) -> impl Iterator<Item = RulesInfo> {
+        let newest = self.rules_at(number);
+        let old = self.schedule.first().filter(|it| it.covers(number) && it.hash != newest.hash);
+        [newest].into_iter().chain(old.copied())
     }
 
-    /// The rules of block `number`, which must come after the final one.
+    /// Those that a producer may sign for, on a parent that names `rules`, if that is not included yet.
+    /// There are none beyond one queue, where an order that these terms do not show could end them.
+    pub fn choices_after(&self, parent: u64, rules: Option<Digest>) -> Vec<RulesInfo> {
+        let mut choices = Vec::from_iter(self.choices(parent.saturating_add(1)));
+        if let Some(hash) = rules.filter(|_| parent > self.included.number) {
+            let before = Vec::from_iter(self.choices(parent).map(|it| it.hash));
+            if !before.contains(&hash) {
+                choices.clear();
+            } else if choices.last().is_some_and(|old| old.hash != hash) {
+                choices.truncate(1);
+            }
+        }
+        choices.retain(|_| parent < self.finalized.number.saturating_add(queue(self.interval_ms)));
+        choices
+    }
+
+    /// The terms of this block. If it names another hash, it cannot be included.
+    pub fn rules_of(&self, header: &Header) -> RulesInfo {
+        let named = self.choices(header.number).find(|it| it.hash == header.rules);
+        named.unwrap_or_else(|| self.rules_at(header.number))
+    }
+
+    /// The newest terms that block `number` may name. It must come after the final one.
     pub fn rules_at(&self, number: u64) -> RulesInfo {
-        let next = RulesInfo { from_number: 0, hash: self.rules, limits: self.limits };
         let begun = self.schedule.iter().rfind(|rules| rules.from_number <= number);
-        *begun.or(self.schedule.first()).unwrap_or(&next)
+        begun.or(self.schedule.first()).copied().unwrap_or_else(|| {
+            // No relay chain proves an empty schedule.
+            let (limits, cpu_ms) = (self.limits, self.allowance.reservation.cpu_ms);
+            let terms = Terms { module: Digest::ZERO, limits, cpu_ms };
+            RulesInfo { hash: self.rules, ..RulesInfo::new(terms, 0, u64::MAX) }
+        })
+    }
+
+    /// Whether only an order that names a block can take this one's terms away, if it is the included tip
+    /// or descends from it. Any order can overwrite terms under which no block is included yet.
+    pub fn is_firm(&self, header: &Header) -> bool {
+        let named = self.rules_of(header);
+        let is_in_force = self.schedule.first().is_none_or(|first| *first == named);
+        named.hash == header.rules && (is_in_force || named.from_number <= self.included.number)
+    }
+
+    /// What a block must name now, if it was signed for `hash` under version 3 or earlier.
+    pub fn renamed(&self, hash: Digest) -> Digest {
+        let same = self.schedule.iter().find(|it| it.terms().old_hash() == hash);
+        same.map_or(hash, |it| it.hash)
+    }
+
+    /// What its rate and its credit go by. A cut that waits for a named block does not count yet.
+    pub fn reserved(&self) -> Allowance {
+        let now = self.rules_at(self.included.number.saturating_add(1));
+        let later = self.schedule.iter().filter(|it| it.from_number > now.from_number);
+        self.allowance.covering(later.chain([&now]).map(RulesInfo::terms))
     }
 }

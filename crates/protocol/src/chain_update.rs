@@ -1,8 +1,8 @@
 //! Chain updates: the signed instructions of the registrar and of chains' owners.
 
 use crate::{
-    ChainName, Digest, KeySigned, Limits, PublicKey, Registration, Reservation, Rules, Statement,
-    chain::hex_blob,
+    AllowanceChanges, ChainName, Digest, KeySigned, LimitChanges, Limits, PublicKey, Registration,
+    Reservation, Rules, Statement, chain::hex_blob,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use bytes::Bytes;
@@ -12,10 +12,6 @@ use utoipa::ToSchema;
 /// The most of a module that one chain update may carry, so that every entry of the relay chain is
 /// small.
 pub const PART_BYTES: usize = 64 << 10;
-
-/// As an upgrade's `from_number`: the next block that the producer signs. Those that it has signed
-/// already keep the old rules, up to [`queue`](crate::queue) beyond the final one.
-pub const FROM_NEXT: u64 = 0;
 
 /// What the registrar allows a chain.
 #[derive(
@@ -107,14 +103,27 @@ impl Part {
 #[serde(rename_all = "snake_case")]
 #[schema(as = Order)]
 pub enum ChainUpdate {
-    /// Signed by the registrar. A module of more than one part is left empty here. The chain then
-    /// has no rules, and until it has, the registrar may upload and upgrade in the owner's place.
-    Register(Registration),
+    /// Signed by the registrar. No relay block above `last_height` may hold it, so that its signer can
+    /// learn that it has failed for good.
+    ///
+    /// A module of more than one part is left empty here. The chain then has no rules, and until it has,
+    /// the registrar may upload and upgrade in the owner's place.
+    RegisterUntil { registration: Registration, last_height: u64 },
     /// Signed by the chain's owner.
     SetProducers { chain: ChainName, sequence: u64, producers: Vec<PublicKey> },
-    /// Signed by the chain's owner. Blocks from `from_number` on must name the new rules, whose
-    /// module fits in one part. See also [`FROM_NEXT`].
-    Upgrade { chain: ChainName, sequence: u64, rules: Rules, from_number: u64 },
+    /// Signed by the chain's owner. The module fits in one part.
+    ///
+    /// Blocks from `from_number` on must name the new terms, so those that are signed already are
+    /// dropped. Without it, none is: the producer chooses when to switch.
+    Upgrade {
+        chain: ChainName,
+        sequence: u64,
+        #[serde(with = "hex_blob")]
+        #[schema(value_type = String)]
+        module: Bytes,
+        limits: LimitChanges,
+        from_number: Option<u64>,
+    },
     /// Signed by the chain's owner.
     Upload { chain: ChainName, sequence: u64, part: Part },
     /// Signed by the chain's owner. An upgrade to a module that the chain has, or has uploaded.
@@ -122,33 +131,44 @@ pub enum ChainUpdate {
         chain: ChainName,
         sequence: u64,
         module: Digest,
-        limits: Limits,
-        from_number: u64,
+        limits: LimitChanges,
+        from_number: Option<u64>,
     },
-    /// Signed by the registrar. The rate and the quota change at once. Limits are part of the rules
-    /// that a header names, so they change from `from_number` on. The default is the first block
-    /// that cannot have been saved yet.
-    SetAllowance { chain: ChainName, sequence: u64, allowance: Allowance, from_number: Option<u64> },
+    /// Signed by the registrar. The rate, the means and the quota change at once. Limits and time are
+    /// part of the terms that a header names, so they begin like an upgrade. But after a cut, the old
+    /// ones last only for one [`queue`](crate::queue) beyond the final block.
+    SetAllowance {
+        chain: ChainName,
+        sequence: u64,
+        changes: AllowanceChanges,
+        from_number: Option<u64>,
+    },
     /// The same, signed by the chain's owner, who can raise nothing.
     LowerAllowance {
         chain: ChainName,
         sequence: u64,
-        allowance: Allowance,
+        changes: AllowanceChanges,
         from_number: Option<u64>,
     },
     /// Signed by the registrar. Backers take no new blocks of a suspended chain.
     SetSuspended { chain: ChainName, sequence: u64, suspended: bool },
-    /// A registration that no relay block above `last_height` may hold, so that its signer can learn
-    /// that it has failed for good.
-    RegisterUntil { registration: Registration, last_height: u64 },
 }
 
 impl ChainUpdate {
+    /// An upgrade that names all the limits of `rules`.
+    pub fn upgrade(
+        chain: ChainName,
+        sequence: u64,
+        rules: Rules,
+        from_number: Option<u64>,
+    ) -> Self {
+        let Rules { module, limits } = rules;
+        Self::Upgrade { chain, sequence, module, limits: limits.into(), from_number }
+    }
+
     pub fn chain(&self) -> &ChainName {
         match self {
-            Self::Register(registration) | Self::RegisterUntil { registration, .. } => {
-                &registration.name
-            }
+            Self::RegisterUntil { registration, .. } => &registration.name,
             Self::SetProducers { chain, .. }
             | Self::Upgrade { chain, .. }
             | Self::Upload { chain, .. }
@@ -161,9 +181,7 @@ impl ChainUpdate {
 
     pub fn registration(&self) -> Option<&Registration> {
         match self {
-            Self::Register(registration) | Self::RegisterUntil { registration, .. } => {
-                Some(registration)
-            }
+            Self::RegisterUntil { registration, .. } => Some(registration),
             _ => None,
         }
     }
@@ -171,7 +189,7 @@ impl ChainUpdate {
     /// A registration needs none, since a name is taken only once.
     pub fn sequence(&self) -> Option<u64> {
         match self {
-            Self::Register(_) | Self::RegisterUntil { .. } => None,
+            Self::RegisterUntil { .. } => None,
             Self::SetProducers { sequence, .. }
             | Self::Upgrade { sequence, .. }
             | Self::Upload { sequence, .. }
@@ -179,6 +197,17 @@ impl ChainUpdate {
             | Self::SetAllowance { sequence, .. }
             | Self::LowerAllowance { sequence, .. }
             | Self::SetSuspended { sequence, .. } => Some(*sequence),
+        }
+    }
+
+    /// The block at which its terms must begin, if it names one.
+    pub fn from_number(&self) -> Option<u64> {
+        match self {
+            Self::Upgrade { from_number, .. }
+            | Self::UpgradeToStored { from_number, .. }
+            | Self::SetAllowance { from_number, .. }
+            | Self::LowerAllowance { from_number, .. } => *from_number,
+            _ => None,
         }
     }
 

@@ -52,6 +52,7 @@ mod saved;
 mod signed;
 mod spelling;
 mod statements;
+mod terms;
 mod thresholds;
 mod ticket;
 mod timeline;
@@ -64,11 +65,11 @@ pub use beacon::{Beacon, BeaconShare, BeaconShares};
 pub use bls::{BlsKey, BlsSignature, PartialSignature};
 pub use chain::{
     BadChainName, CREDIT_MS, ChainName, Limits, MAX_BUNDLE_BYTES, MAX_MODULE_BYTES, MAX_PRODUCERS,
-    Registration, Rules, Tip, USUAL_BUNDLE_BYTES, WINDOW, queue, window,
+    Registration, Rules, TimedRules, Tip, USUAL_BUNDLE_BYTES, WINDOW, queue, window,
 };
-pub use chain_info::{ChainInfo, OutgoingInfo, RulesInfo, UploadInfo};
+pub use chain_info::{ChainInfo, RulesInfo, UploadInfo};
 pub use chain_proof::{ChainProof, StateWitness};
-pub use chain_update::{Allowance, ChainUpdate, FROM_NEXT, PART_BYTES, Part, SignedChainUpdate};
+pub use chain_update::{Allowance, ChainUpdate, PART_BYTES, Part, SignedChainUpdate};
 pub use change::{
     Arrival, Change, Endorsement, Handover, Leaf, Proposal, READY_HEIGHT, RECEIPT_HEIGHT, Signal,
 };
@@ -101,6 +102,7 @@ pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate, Saving};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};
 pub use spelling::parse_exactly;
 pub use statements::{Backing, Late, MAX_LATE, MAX_VOTES, Nonce, Verdict, Votes};
+pub use terms::{AllowanceChanges, LimitChanges, Mean, Terms};
 pub use thresholds::{MAX_VALIDATORS, Signers, Thresholds, ValidatorIndex};
 pub use ticket::{
     Assignment, COMMITMENT_DRAWS, Draw, Seat, Serial, TicketCommitment, TicketSecret, Tickets,

@@ -3,13 +3,12 @@
 use crate::{
     Registered, Upload,
     lapses::Lapses,
-    outgoing::Outgoing,
+    schedule::Schedule,
     shared::{Commit, Shared, write},
-    starts::Start,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    BlockId, ChainName, Dropped, Header, Limits, MAX_PRODUCERS, PublicKey, Registration,
+    BlockId, ChainName, Digest, Dropped, Header, Limits, MAX_PRODUCERS, PublicKey, Registration,
     Reservation, Serial, Tip, window,
 };
 use std::{
@@ -56,12 +55,7 @@ pub struct Chain {
     pub finalized: Tip,
     /// That block's.
     pub mailbox: Option<lattice_protocol::Digest>,
-    /// The rules of the block after `finalized`. An orphaning can bring the chain back to it.
-    pub(crate) rules: Arc<Registered>,
-    /// Later rules, each with its start, in order.
-    pub(crate) upgrades: Vec<(Start, Arc<Registered>)>,
-    /// Oldest first.
-    pub(crate) outgoing: Vec<Outgoing>,
+    pub(crate) schedule: Schedule,
     /// Its pending blocks, lowest first.
     pub(crate) serials: Vec<Serial>,
     /// The token bucket is full at this relay time.
@@ -98,9 +92,7 @@ impl Chain {
             included: registration.origin(),
             finalized: registration.origin(),
             mailbox: None,
-            rules,
-            upgrades: Vec::new(),
-            outgoing: Vec::new(),
+            schedule: Schedule::new(rules),
             serials: Vec::new(),
             full_ms: 0,
             invalid: BTreeSet::new(),
@@ -116,21 +108,33 @@ impl Chain {
         window(self.shortest_interval_ms)
     }
 
-    /// The rules of block `number`. Those of final blocks are not kept: compare the hash.
+    /// The newest terms that block `number` may name. Those of final blocks are not kept: compare the hash.
     pub fn rules_at(&self, number: u64) -> &Arc<Registered> {
-        let upgrade = self.upgrades.iter().rfind(|(from, _)| from.number <= number);
-        upgrade.map_or(&self.rules, |(_, rules)| rules)
+        self.schedule.newest_at(number)
     }
 
-    /// Every set of rules that is kept, with the first number that is not final and must name it.
-    pub fn schedule(&self) -> impl Iterator<Item = (u64, &Arc<Registered>)> {
-        let later = self.upgrades.iter().map(|(from, rules)| (from.number, rules));
-        [(self.finalized.number.saturating_add(1), &self.rules)].into_iter().chain(later)
+    /// The terms of block `number` if it names `hash`. If they have another hash, it may not.
+    pub fn rules_named(&self, number: u64, hash: Digest) -> &Arc<Registered> {
+        self.schedule.named(number, hash)
+    }
+
+    pub fn rules_of(&self, header: &Header) -> &Arc<Registered> {
+        self.rules_named(header.number, header.rules)
+    }
+
+    /// All the terms that a block of it may still name, oldest first.
+    pub fn all_rules(&self) -> impl Iterator<Item = &Arc<Registered>> {
+        self.schedule.all()
+    }
+
+    /// The time that this block declares, within what its terms allow.
+    pub fn time_ms(&self, header: &Header) -> u32 {
+        header.time_ms(self.rules_of(header).cpu_ms)
     }
 
     /// A chain whose first module is still being uploaded has none.
     pub fn has_rules(&self) -> bool {
-        !self.rules.rules.module.is_empty()
+        !self.schedule.in_force().rules.module.is_empty()
     }
 
     pub fn was_producer(&self, key: &PublicKey) -> bool {
@@ -204,8 +208,7 @@ impl Chain {
     /// Drops what only a block at or below `finalized` could need.
     pub(crate) fn forget_the_past(&mut self) {
         let next = self.finalized.number + 1;
-        self.rules = self.rules_at(next).clone();
-        self.upgrades.retain(|(from, _)| from.number > next);
+        self.schedule.settle(self.finalized.number);
         self.invalid.retain(|(number, _)| *number >= next);
         self.lapses.barred.retain(|(number, _)| *number >= next);
     }
@@ -238,9 +241,7 @@ impl Commit for Chain {
             included,
             finalized,
             mailbox,
-            rules,
-            upgrades,
-            outgoing,
+            schedule,
             serials,
             full_ms,
             invalid,
@@ -248,9 +249,8 @@ impl Commit for Chain {
             suspects,
             lapses,
         } = self;
-        let upgrades: Vec<_> = upgrades.iter().map(|(from, rules)| (from, rules.hash)).collect();
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
-        write(out, &(rules.hash, upgrades, serials, full_ms, invalid, suspects));
+        write(out, &(schedule, serials, full_ms, invalid, suspects));
         write(out, &(former_producers, largest_bundle_bytes, shortest_interval_ms, largest_burst));
         write(
             out,
@@ -259,14 +259,6 @@ impl Commit for Chain {
         lapses.commit(out);
         drops.commit(out);
         write(out, &(reservation, mailbox));
-        write(
-            out,
-            &Vec::from_iter(
-                outgoing
-                    .iter()
-                    .map(|it| (it.rules.hash, it.first_number, it.last_number, it.stamp)),
-            ),
-        );
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }

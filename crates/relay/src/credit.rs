@@ -4,41 +4,44 @@
 //! count too, since any block that is not final can be accused.
 
 use crate::{Chain, Refusal, State, work::Work};
-use lattice_protocol::{Allowance, Header};
+use lattice_protocol::{Allowance, ChainInfo, Header};
 
 impl Chain {
     fn work_of(&self, header: &Header) -> Work {
-        Work::declared(header, header.time_ms(self.reservation.cpu_ms))
+        Work::declared(header, self.time_ms(header))
     }
 
     /// For how long the chain's reservation pays for this block: an interval, or longer if the block
     /// is above its mean.
     pub fn weight_ms(&self, header: &Header) -> u64 {
-        weight_ms(&self.allowance(), header)
+        // The start of further parts is small, and must not slow a chain that keeps to its mean.
+        weigh(&self.reserved(), Work::block(self.time_ms(header), header.bundle_bytes))
     }
 
-    /// What this block takes of the chain's rate. One that a cut of the bundles spares pays as if it
-    /// kept to the cut. That is one queue at most, and its credit and its pace still count it in full.
+    /// What this block takes of the chain's rate.
     pub fn price_ms(&self, header: &Header) -> u64 {
-        let ahead = self.rules_at(self.last_saved() + 1).rules.limits.bundle_bytes;
-        let most = ahead.max(self.limits.bundle_bytes);
-        let cpu_ms = header.time_ms(self.reservation.cpu_ms);
-        weigh(&self.allowance(), Work::block(cpu_ms, header.bundle_bytes.min(most)))
+        price(&self.reserved(), self.time_ms(header), header)
     }
 
     pub fn most_weight_ms(&self) -> u64 {
-        most_weight_ms(&self.allowance())
+        most_weight_ms(&self.reserved())
     }
 }
 
-/// [`Chain::weight_ms`], for a producer.
-pub fn weight_ms(allowance: &Allowance, header: &Header) -> u64 {
-    // The start of further parts is small, and must not slow a chain that keeps to its mean.
-    weigh(allowance, Work::block(header.time_ms(allowance.reservation.cpu_ms), header.bundle_bytes))
+/// [`Chain::price_ms`], for a producer.
+pub fn weight_ms(chain: &ChainInfo, header: &Header) -> u64 {
+    price(&chain.reserved(), header.time_ms(chain.rules_of(header).cpu_ms), header)
 }
 
-pub fn most_weight_ms(allowance: &Allowance) -> u64 {
-    weigh(allowance, Work::block(allowance.reservation.cpu_ms, allowance.limits.bundle_bytes))
+pub fn most_weight_ms(reserved: &Allowance) -> u64 {
+    weigh(reserved, Work::block(reserved.reservation.cpu_ms, reserved.limits.bundle_bytes))
+}
+
+/// A block that a cut spares pays as if it kept to the cut. That is one queue at most, and its credit and
+/// its pace still count it in full.
+fn price(reserved: &Allowance, cpu_ms: u32, header: &Header) -> u64 {
+    let (most_ms, most_bytes) = (reserved.reservation.cpu_ms, reserved.limits.bundle_bytes);
+    weigh(reserved, Work::block(cpu_ms.min(most_ms), header.bundle_bytes.min(most_bytes)))
 }
 
 fn weigh(allowance: &Allowance, block: Work) -> u64 {
@@ -60,7 +63,7 @@ impl State {
         }
         let new = chain.work_of(header).times(header.number.saturating_sub(chain.included.number));
         let all: Work = [self.pending_work(chain), new].into_iter().sum();
-        let credit = Work::credit(&chain.allowance());
+        let credit = Work::credit(&chain.reserved());
         [("ms", all.ms, credit.ms), ("bytes", all.bytes, credit.bytes)]
             .into_iter()
             .find(|(_, needed, limit)| needed > limit)
@@ -70,7 +73,7 @@ impl State {
     /// How many chains have no credit left for a mean block.
     pub fn waiting_chains(&self) -> u32 {
         let waits = |chain: &&Chain| {
-            let (pending, allowance) = (self.pending_work(chain), chain.allowance());
+            let (pending, allowance) = (self.pending_work(chain), chain.reserved());
             let (mean, credit) = (Work::mean(&allowance), Work::credit(&allowance));
             pending.ms + mean.ms > credit.ms || pending.bytes + mean.bytes > credit.bytes
         };

@@ -19,7 +19,7 @@ pub enum Event {
     Upgraded {
         chain: ChainName,
         rules: Digest,
-        from_number: u64,
+        from_number: Option<u64>,
     },
     AllowanceChanged {
         chain: ChainName,

@@ -52,8 +52,8 @@ impl Draft<'_> {
     pub fn drop_from(&mut self, block: &Pending, kind: RulingKind) -> Vec<Shared<Pending>> {
         let header = &block.header.body;
         let chain = self.state.edit_chain(&header.chain);
-        let last = std::mem::replace(&mut chain.included, header.parent_tip());
-        chain.sink_starts(last.number);
+        chain.included = header.parent_tip();
+        chain.schedule.drop_after(chain.included.number);
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
         let serials = chain.serials.split_off(kept).into_iter();
         let all = Vec::from_iter(serials.filter_map(|serial| self.state.pending.remove(serial)));

@@ -84,7 +84,7 @@ impl State {
     pub fn rules_of(&self, block: &Pending) -> Option<&Arc<Registered>> {
         let chain = self.chain(&block.header.body.chain)?;
         let tried = chain.lapses.on_trial.iter().find(|(serial, _)| *serial == block.serial);
-        Some(tried.map_or_else(|| chain.rules_at(block.header.body.number), |(_, rules)| rules))
+        Some(tried.map_or_else(|| chain.rules_of(&block.header.body), |(_, rules)| rules))
     }
 
     /// Whether statements that this pending block is late count now.
@@ -175,12 +175,11 @@ impl Draft<'_> {
 
     fn lapse(&mut self, block: &Pending) {
         let (header, now_ms) = (&block.header.body, self.state.time_ms);
-        // The drop can give their numbers other rules.
-        let (before, mut on_trial) = (self.state.chains[&header.chain].clone(), Vec::new());
+        let mut on_trial = Vec::new();
         // A slow valid block must not shield an invalid child. An approved one has had its verdict.
         for mut dropped in self.drop_from(block, RulingKind::Lapsed) {
             if dropped.awaits_verdicts() {
-                let rules = before.rules_at(dropped.header.body.number);
+                let rules = self.state.chains[&header.chain].rules_of(&dropped.header.body);
                 on_trial.push((dropped.serial, rules.clone()));
                 // An open dispute goes on, or a false accuser would escape.
                 dropped.edit().dispute.get_or_insert_with(|| Dispute::new(Dispute::NOBODY, now_ms));

@@ -7,7 +7,7 @@
 //! | stage | module |
 //! |---|---|
 //! | chains, their limits, modules and updates | `chain`, `allowance`, `modules`, `chain_updates` |
-//! | when new rules begin | `starts`, `outgoing` |
+//! | which terms a block may name | `schedule` |
 //! | what a later epoch starts with | `opening` |
 //! | a change of validators (R14 to R17) | `change` |
 //! | commitments to tickets | `commitments` |
@@ -49,7 +49,6 @@ mod mail;
 mod modules;
 mod offence;
 mod opening;
-mod outgoing;
 mod pending;
 mod pending_blocks;
 mod places;
@@ -58,8 +57,8 @@ mod readers;
 mod records;
 mod rejection;
 mod reservations;
+mod schedule;
 mod shared;
-mod starts;
 mod state;
 mod strata;
 #[cfg(feature = "testing")]

@@ -9,41 +9,65 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use lattice_protocol::{ChainName, Digest, Limits, PART_BYTES, Part, Rules};
+use lattice_protocol::{ChainName, Digest, Limits, PART_BYTES, Part, Registration, Rules, Terms};
 use std::{collections::BTreeMap, io, sync::Arc};
 
-/// Rules with their hashes.
+/// Terms with their module, and their hashes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Registered {
     pub hash: Digest,
     pub module_hash: Digest,
     pub rules: Rules,
-    /// Reading it can take a pass over the module, which no unverified entry may cause.
-    initial_memory: u64,
+    /// The most time that a block may declare.
+    pub cpu_ms: u32,
+    needs: Needs,
 }
 
-/// A malformed module is refused when it is admitted.
-fn initial_memory(module: &[u8]) -> u64 {
-    lattice_executor::initial_memory(module).unwrap_or(0)
+/// What a module needs of its limits. Reading it can take a pass over the module, which no unverified
+/// entry may cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Needs {
+    initial_memory: u64,
+    has_mail: bool,
+}
+
+impl Needs {
+    /// A malformed module is refused when it is admitted.
+    fn of(module: &[u8]) -> Self {
+        let initial_memory = lattice_executor::initial_memory(module).unwrap_or(0);
+        Self { initial_memory, has_mail: lattice_executor::uses_mail(module) }
+    }
 }
 
 impl Registered {
-    pub fn new(rules: Rules) -> Self {
-        Self::hashed(rules.module_hash(), rules)
+    pub fn new(rules: Rules, cpu_ms: u32) -> Self {
+        Self::of(rules.terms(cpu_ms), Needs::of(&rules.module), rules.module)
     }
 
-    fn hashed(module_hash: Digest, rules: Rules) -> Self {
-        let hash = Rules::hash_of(module_hash, rules.limits);
-        Self { hash, module_hash, initial_memory: initial_memory(&rules.module), rules }
+    pub(crate) fn first(registration: &Registration) -> Self {
+        Self::new(registration.rules.clone(), registration.reservation.cpu_ms)
     }
 
-    pub(crate) fn with_limits(&self, limits: Limits) -> Self {
-        let rules = Rules { module: self.rules.module.clone(), limits };
-        Self { hash: Rules::hash_of(self.module_hash, limits), rules, ..*self }
+    fn of(terms: Terms, needs: Needs, module: Bytes) -> Self {
+        let (rules, cpu_ms) = (Rules { module, limits: terms.limits }, terms.cpu_ms);
+        Self { hash: terms.hash(), module_hash: terms.module, rules, cpu_ms, needs }
+    }
+
+    pub fn terms(&self) -> Terms {
+        Terms { module: self.module_hash, limits: self.rules.limits, cpu_ms: self.cpu_ms }
+    }
+
+    /// The same module with the limits and the time of `terms`.
+    pub(crate) fn under(&self, terms: Terms) -> Self {
+        Self::of(Terms { module: self.module_hash, ..terms }, self.needs, self.rules.module.clone())
+    }
+
+    pub(crate) fn has_mail(&self) -> bool {
+        self.needs.has_mail
     }
 
     pub(crate) fn vet_memory(&self) -> Result<(), Rejection> {
-        let (found, limit) = (self.initial_memory, self.rules.limits.memory_bytes);
+        let (found, limit) = (self.needs.initial_memory, self.rules.limits.memory_bytes);
         (found <= limit).then_some(()).ok_or(Rejection::CutTooDeep { found, limit })
     }
 
@@ -61,14 +85,13 @@ impl Registered {
 /// Without the module, which a snapshot lists ahead of the chains.
 impl BorshSerialize for Registered {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.module_hash, self.rules.limits).serialize(writer)
+        self.terms().serialize(writer)
     }
 }
 
 impl BorshDeserialize for Registered {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (module_hash, limits) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self::hashed(module_hash, Rules { module: Bytes::new(), limits }))
+        Ok(Self::of(Terms::deserialize_reader(reader)?, Needs::of(&[]), Bytes::new()))
     }
 }
 
@@ -100,12 +123,21 @@ impl Upload {
         self.received() == self.module_bytes
     }
 
-    pub(crate) fn assemble(&self, limits: Limits) -> Result<Registered, Rejection> {
+    pub(crate) fn assemble(
+        &self,
+        Terms { limits, cpu_ms, .. }: Terms,
+    ) -> Result<Registered, Rejection> {
         let parts: Vec<&[u8]> = self.parts.iter().map(|part| &part[..]).collect();
-        let whole = Registered::new(Rules { module: parts.concat().into(), limits });
+        let whole = Registered::new(Rules { module: parts.concat().into(), limits }, cpu_ms);
         let other = || Rejection::Module("its parts do not have the hash that they name".into());
         (whole.module_hash == self.module).then_some(whole).ok_or_else(other)
     }
+}
+
+/// Each module counts once.
+pub(crate) fn bytes_of<'a>(all: impl Iterator<Item = &'a Arc<Registered>>) -> u64 {
+    let sizes = all.map(|kept| (kept.module_hash, kept.rules.module.len() as u64));
+    BTreeMap::from_iter(sizes).values().sum()
 }
 
 impl Chain {
@@ -116,16 +148,24 @@ impl Chain {
     /// What counts against its quota. It pays in full for a module that another chain has too, so
     /// that its room never depends on what others keep.
     pub fn module_bytes(&self) -> u64 {
-        self.kept_bytes() + self.upload().map_or(0, |upload| upload.module_bytes.into())
+        bytes_of(self.all_rules()).max(self.firm_bytes() + self.upload_bytes())
     }
 
-    pub(crate) fn kept_bytes(&self) -> u64 {
-        let sizes = self.schedule().map(|(_, kept)| (kept.module_hash, kept.rules.module.len()));
-        sizes.collect::<BTreeMap<_, _>>().values().sum::<usize>() as u64
+    /// What validators keep for it. That is more only during an upload beside an unchosen module.
+    pub(crate) fn held_bytes(&self) -> u64 {
+        bytes_of(self.all_rules()) + self.upload_bytes()
+    }
+
+    fn firm_bytes(&self) -> u64 {
+        bytes_of(self.schedule.firm(self.finalized.number))
+    }
+
+    fn upload_bytes(&self) -> u64 {
+        self.upload().map_or(0, |upload| upload.module_bytes.into())
     }
 
     pub(crate) fn kept(&self, module: Digest) -> Option<&Arc<Registered>> {
-        self.schedule().map(|(_, kept)| kept).find(|kept| kept.module_hash == module)
+        self.all_rules().find(|kept| kept.module_hash == module)
     }
 
     pub(crate) fn vet_part(&self, part: &Part) -> Result<(), Rejection> {
@@ -139,7 +179,7 @@ impl Chain {
         if part.bytes.len() != expected || expected == 0 {
             return Err(Rejection::WrongPartLength { expected });
         }
-        self.vet_quota(self.kept_bytes() + u64::from(part.module_bytes))
+        self.vet_quota(self.firm_bytes() + u64::from(part.module_bytes))
     }
 
     pub(crate) fn vet_quota(&self, bytes: u64) -> Result<(), Rejection> {
@@ -159,7 +199,7 @@ impl State {
     /// The same rules, with the bytes of the module that some chain has already, if one does.
     pub(crate) fn stored(&self, new: Registered) -> Arc<Registered> {
         let known = self.chains().find_map(|chain| chain.kept(new.module_hash));
-        Arc::new(known.map(|known| known.with_limits(new.rules.limits)).unwrap_or(new))
+        Arc::new(known.map(|known| known.under(new.terms())).unwrap_or(new))
     }
 }
 
@@ -167,14 +207,10 @@ pub(crate) type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
 
 /// The chains as a snapshot has them: each module once, and then the chains that name them.
 pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io::Result<()> {
-    let scheduled = chains.values().flat_map(|chain| chain.schedule()).map(|(_, rules)| rules);
-    let outgoing = chains.values().flat_map(|chain| &chain.outgoing).map(|it| &it.rules);
+    let scheduled = chains.values().flat_map(|chain| chain.all_rules());
     let tried = chains.values().flat_map(|chain| &chain.lapses.on_trial).map(|(_, rules)| rules);
-    let modules: BTreeMap<_, _> = scheduled
-        .chain(outgoing)
-        .chain(tried)
-        .map(|it| (it.module_hash, &it.rules.module))
-        .collect();
+    let modules: BTreeMap<_, _> =
+        scheduled.chain(tried).map(|it| (it.module_hash, &it.rules.module)).collect();
     (Vec::from_iter(modules.into_values()), chains).serialize(writer)
 }
 
@@ -183,16 +219,14 @@ pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {
     let mut chains = Chains::deserialize_reader(reader)?;
     let hashed = |module| {
         let rules = Rules { module, limits: Limits::default() };
-        (rules.module_hash(), (initial_memory(&rules.module), rules.module))
+        (rules.module_hash(), (Needs::of(&rules.module), rules.module))
     };
     let modules: BTreeMap<_, _> = modules.into_iter().map(hashed).collect();
     for chain in chains.edit().values_mut().map(Shared::edit) {
-        let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
-        let later = later.chain(chain.lapses.on_trial.iter_mut().map(|(_, rules)| rules));
-        let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
-        for kept in later.chain(outgoing).chain([&mut chain.rules]).map(Arc::make_mut) {
+        let tried = chain.lapses.on_trial.iter_mut().map(|(_, rules)| rules);
+        for kept in chain.schedule.all_mut().chain(tried).map(Arc::make_mut) {
             let module = modules.get(&kept.module_hash).cloned();
-            (kept.initial_memory, kept.rules.module) =
+            (kept.needs, kept.rules.module) =
                 module.ok_or_else(|| io::Error::other("a module is missing"))?;
         }
     }
@@ -208,11 +242,16 @@ mod tests {
     fn a_kept_module_is_held_to_new_limits_and_not_prepared_again() {
         // Preparing it would show that it has no exports.
         let module = lattice_executor::to_binary(b"(module (memory 2))").unwrap().into();
-        let kept = Registered::new(Rules { module, limits: Limits::default() });
+        let kept = Registered::new(Rules { module, limits: Limits::default() }, 800);
         let mut chain = Net::new(4, 1).state.chain(&chain(0)).unwrap().clone();
         assert!(kept.admit(Some(&chain)).is_err());
-        chain.rules = Arc::new(kept.clone());
-        let with = |memory_bytes| kept.with_limits(Limits { memory_bytes, ..Limits::default() });
+        chain.schedule = crate::schedule::Schedule::new(Arc::new(kept.clone()));
+        let with = |memory_bytes| {
+            kept.under(Terms {
+                limits: Limits { memory_bytes, ..Limits::default() },
+                ..kept.terms()
+            })
+        };
         assert!(with(2 << 16).admit(Some(&chain)).is_ok());
         assert!(with(1 << 16).admit(Some(&chain)).is_err());
     }

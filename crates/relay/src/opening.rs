@@ -1,6 +1,6 @@
 //! A successor's first state: the chains and the punishments of the epoch before it.
 
-use crate::{Chain, Registered, Rejection, State, shared::Shared, starts::Start};
+use crate::{Chain, Registered, Rejection, State, schedule::Schedule, shared::Shared};
 use lattice_protocol::{Allowance, InheritedChain, Registration, Rules, ValidatorSet};
 
 /// No chain gets near it, and sums of block numbers must not overflow.
@@ -33,11 +33,12 @@ impl State {
         let registration = registration_of(old);
         self.vet_registration(validator_set, &registration)?;
 
-        let stored = |rules: &Rules| self.stored(Registered::new(rules.clone()));
+        let stored = |rules: &Rules| {
+            self.stored(Registered::new(rules.clone(), old.allowance.reservation.cpu_ms))
+        };
         let mut chain = Chain::new(&registration, stored(first));
-        for (from, rules) in &old.rules[1..] {
-            chain.start(Start::named(*from), stored(rules));
-        }
+        let later = old.rules[1..].iter().map(|(from, rules)| (*from, stored(rules)));
+        chain.schedule = Schedule::inherited((old.tip.number + 1, stored(first)), later, None);
         (chain.included, chain.finalized) = (old.tip.into(), old.tip.into());
         (chain.sequence, chain.registrar_sequence) = (old.sequence, old.registrar_sequence);
         chain.invalid.extend(&old.invalid);
@@ -53,7 +54,7 @@ impl State {
         // A module that this version refuses must not hold up the other chains. Nobody could judge a
         // block under it, and emptying it would let the registrar install any rules.
         let is_refused = |it: &Registered| !it.rules.module.is_empty() && it.admit(None).is_err();
-        if old.suspended || chain.schedule().any(|(_, rules)| is_refused(rules)) {
+        if old.suspended || chain.all_rules().any(|rules| is_refused(rules)) {
             chain.suspended_after = Some(old.tip.number);
         }
         Ok(chain)

@@ -1,6 +1,6 @@
 //! Why an entry cannot go on the relay chain, now or ever.
 
-use lattice_protocol::{BadSignature, ValidatorIndex};
+use lattice_protocol::{BadSignature, LEAST_MAIL_LIMITS, ValidatorIndex};
 
 /// Why nobody should work on a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,10 +107,18 @@ pub enum Rejection {
     NameTaken,
     #[error("the chain's next order has sequence number {expected}")]
     WrongSequence { expected: u64 },
-    #[error("an upgrade must start after block {included}, which is included already")]
+    #[error("new terms must start after block {included}, which is included already")]
     UpgradeInThePast { included: u64 },
     #[error("{name} is {limit}, and this would need {found}")]
     Limit { name: &'static str, limit: u64, found: u64 },
+    #[error("{why}; {advice}")]
+    NoRoom { why: Box<Self>, advice: String },
+    #[error(
+        "a chain with mail needs limits of at least {} bytes and {} fuel, and would stop below them",
+        LEAST_MAIL_LIMITS.bundle_bytes,
+        LEAST_MAIL_LIMITS.fuel
+    )]
+    CutBelowMail,
     #[error(
         "the chain owes {owed} bytes for its orders, and may owe {credit}; it pays 1000 a second"
     )]

@@ -4,7 +4,9 @@
 //! *credit*. The machines must work off all credits in those 30 s, even if every block is disputed.
 
 use crate::{Chain, Rejection, State, work::Work};
-use lattice_protocol::{Allowance, ChainName, Machines, Reservation, Thresholds, ValidatorSet};
+use lattice_protocol::{
+    Allowance, CREDIT_MS, ChainName, Machines, Reservation, Thresholds, ValidatorSet,
+};
 
 /// Unless the registrar says otherwise, one chain leaves room for so many like it.
 const USUAL_CHAINS: u64 = 8;
@@ -54,13 +56,12 @@ impl State {
     /// The most that a chain can have pending under this allowance. What an earlier one let in, or
     /// still lets in, counts until it has ended.
     fn held(&self, chain: &Chain, allowance: &Allowance) -> Work {
-        let scheduled = chain.schedule().map(|(_, kept)| kept);
-        let rules = scheduled.chain(chain.outgoing.iter().map(|it| &it.rules));
-        let bundle_bytes = rules.map(|kept| kept.rules.limits.bundle_bytes).max().unwrap_or(0);
-        let largest = Work::block(allowance.reservation.cpu_ms, bundle_bytes);
+        let most = allowance.covering(chain.all_rules().map(|kept| kept.terms()));
+        let largest = Work::block(most.reservation.cpu_ms, most.limits.bundle_bytes);
+        let largest = Work { largest_ms: largest.ms, ..largest };
         // The number of pending blocks is no rate, and may be more than the blocks of 30 s.
         let pending = Work { blocks: 0, ..self.pending_work(chain) };
-        Work::credit(allowance).or_more(largest).or_more(pending)
+        Work::credit(&chain.covered(*allowance)).or_more(largest).or_more(pending)
     }
 
     /// Whether all credits still fit, once this chain exists and has this allowance. One that takes
@@ -68,15 +69,58 @@ impl State {
     pub(crate) fn vet_reservation(
         &self,
         validator_set: &ValidatorSet,
-        name: &ChainName,
+        (name, after): (&ChainName, Option<&Chain>),
         new: &Allowance,
     ) -> Result<(), Rejection> {
-        let others = self.chains().filter(|chain| chain.name != *name);
-        let others = others.map(|chain| self.held(chain, &chain.allowance()));
-        let own = self.chain(name).map_or(Work::credit(new), |chain| self.held(chain, new));
-        if self.chain(name).is_some_and(|old| own.is_within(self.held(old, &old.allowance()))) {
-            return Ok(());
-        }
-        vet_work(validator_set, others.chain([own]).sum())
+        let others = self.chains().filter(|other| other.name != *name);
+        let others: Work = others.map(|other| self.held(other, &other.allowance())).sum();
+        let before = self.chain(name).map(|chain| self.held(chain, &chain.allowance()));
+        let vet = |new: &Allowance| match after.map_or(Work::credit(new), |it| self.held(it, new)) {
+            own if before.is_some_and(|before| own.is_within(before)) => Ok(()),
+            own => vet_work(validator_set, [others, own].into_iter().sum()),
+        };
+        vet(new).map_err(|why| Rejection::NoRoom {
+            why: Box::new(why),
+            advice: advice(after.map_or(*new, |it| it.covered(*new)), |other| vet(other).is_ok()),
+        })
+    }
+}
+
+/// The highest number from 1 to `most` that `fits`, if all below one that fits do too.
+fn highest(most: u32, fits: impl Fn(u32) -> bool) -> Option<u32> {
+    let (mut low, mut high) = (0, most);
+    while low < high {
+        let middle = high - (high - low) / 2;
+        (low, high) = if fits(middle) { (middle, high) } else { (low, middle - 1) };
+    }
+    (low > 0).then_some(low)
+}
+
+/// The nearest allowances to `asked` that fit: one with lower means, and one with a longer interval.
+fn advice(asked: Allowance, fits: impl Fn(&Allowance) -> bool) -> String {
+    let with_means = |ms, bytes| {
+        let (mean_cpu_ms, mean_bundle_bytes) = (Some(ms), Some(bytes));
+        let reservation = Reservation { mean_cpu_ms, mean_bundle_bytes, ..asked.reservation };
+        fits(&Allowance { reservation, ..asked })
+    };
+    let (ms, bytes) = (asked.mean_cpu_ms().max(1), asked.mean_bundle_bytes().max(1));
+    let means = highest(bytes, |bytes| with_means(1, bytes)).and_then(|less_bytes| {
+        let less_ms = highest(ms, |ms| with_means(ms, less_bytes))?;
+        // A large bundle takes time too, and must leave some for the rules.
+        let less_ms = less_ms.max(highest(ms, |ms| with_means(ms, 1))? / 2);
+        let less_bytes = highest(bytes, |bytes| with_means(less_ms, bytes))?;
+        let flags = [
+            (less_ms < ms).then(|| format!("--mean-cpu-ms {less_ms}")),
+            (less_bytes < bytes).then(|| format!("--mean-bundle-bytes {less_bytes}")),
+        ];
+        Some(Vec::from_iter(flags.into_iter().flatten()).join(" "))
+    });
+    let slowest_ms = CREDIT_MS as u32 + 1;
+    let at = |less_ms| Allowance { interval_ms: slowest_ms - less_ms, ..asked };
+    let interval = highest(slowest_ms - 1, |less_ms| fits(&at(less_ms)))
+        .map(|less_ms| format!("--interval-ms {}", at(less_ms).interval_ms));
+    match Vec::from_iter(means.into_iter().chain(interval)) {
+        ways if ways.is_empty() => "no mean and no interval fits, so lower the time or the bundles of its largest block, or another chain's allowance".into(),
+        ways => format!("it would fit with `{}`", ways.join("`, or with `")),
     }
 }

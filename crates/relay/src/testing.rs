@@ -2,12 +2,12 @@
 
 use crate::{Applied, Pending, Rejection, State};
 use lattice_protocol::{
-    Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote, AvailabilityVotes,
-    Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo, ChainName,
-    ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Genesis, Head, Header,
-    KeySigned, Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness, Places,
-    Proof, Registration, RelayHeader, Reservation, Rules, SavedCertificate, Saving, Seed, Serial,
-    Signed, SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip,
+    AllowanceChanges, Approval, ApprovalCertificate, Approvals, Assignment, AvailabilityVote,
+    AvailabilityVotes, Backing, Beacon, BeaconShare, BeaconShares, BlockId, Candidate, ChainInfo,
+    ChainName, ChainProof, ChainUpdate, Digest, Draw, Entry, FinalityCertificate, Genesis, Head,
+    Header, KeySigned, Level, Limits, LooseApprovals, OpenPlace, Params, Place, PlaceWitness,
+    Places, Proof, Registration, RelayHeader, Reservation, Rules, SavedCertificate, Saving, Seed,
+    Serial, Signed, SignedHeader, SigningKey, StageProof, StateWitness, Tickets, Timeline, Tip,
     ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, deal, finalize_as,
 };
 use rand_chacha::ChaCha20Rng;
@@ -23,6 +23,16 @@ pub fn chain(index: usize) -> ChainName {
 pub fn rules(variant: u64) -> Rules {
     let limits = Limits { fuel: 100_000_000, ..Limits::default() };
     Rules { module: lattice_executor::toy::module(variant).into(), limits }
+}
+
+/// What a header names, if its chain has the default time for these rules.
+pub fn usual_hash(rules: &Rules) -> Digest {
+    rules.terms(Reservation::usual(rules.limits).cpu_ms).hash()
+}
+
+/// A registration that never ends.
+pub fn register(registration: Registration) -> ChainUpdate {
+    ChainUpdate::RegisterUntil { registration, last_height: u64::MAX }
 }
 
 pub fn beacon(validator_set: &ValidatorSet, keys: &[ValidatorKeys], height: u64) -> Beacon {
@@ -468,7 +478,7 @@ impl Net {
         let update = ChainUpdate::SetAllowance {
             chain: name.clone(),
             sequence: old.registrar_sequence,
-            allowance: lattice_protocol::Allowance { interval_ms, ..old.allowance() },
+            changes: AllowanceChanges { interval_ms: Some(interval_ms), ..Default::default() },
             from_number: None,
         };
         self.step(&[self.chain_update(&self.registrar, update)]);

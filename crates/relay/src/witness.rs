@@ -1,27 +1,15 @@
 //! The state's root, and the proof of one chain's tips and terms against it.
 
 use crate::{
-    Chain, Registered, State,
+    Chain, State,
     shared::{Commit, Shared},
 };
-use lattice_protocol::{
-    ChainInfo, ChainName, Digest, OutgoingInfo, RulesInfo, StateWitness, UploadInfo, merkle::Tree,
-};
-use std::sync::Arc;
+use lattice_protocol::{ChainInfo, ChainName, Digest, StateWitness, UploadInfo, merkle::Tree};
 
 impl Chain {
     /// What a proof shows of it. That names no backers, since they change while the chain does not.
     pub fn info(&self) -> ChainInfo {
         let next = self.rules_at(self.included.number.saturating_add(1));
-        let rules = |(from_number, registered): (u64, &Arc<Registered>)| RulesInfo {
-            from_number,
-            hash: registered.hash,
-            limits: registered.rules.limits,
-        };
-        let outgoing = self.outgoing.iter().map(|it| OutgoingInfo {
-            rules: rules((it.first_number, &it.rules)),
-            last_number: it.last_number,
-        });
         ChainInfo {
             name: self.name.clone(),
             finalized: self.finalized,
@@ -30,8 +18,7 @@ impl Chain {
             spare_backers: Vec::new(),
             rules: next.hash,
             limits: next.rules.limits,
-            schedule: self.schedule().map(rules).collect(),
-            outgoing: outgoing.collect(),
+            schedule: self.schedule.info(self.finalized.number, self.included.number),
             owner: self.owner,
             producers: self.producers.clone(),
             interval_ms: self.interval_ms,

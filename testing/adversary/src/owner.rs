@@ -14,7 +14,7 @@ fn junk(chain: &Chain, bytes: usize, salt: u64) -> Rules {
 /// update can be, and makes every validator admit a new module.
 pub fn flood(chain: &Chain) -> ChainUpdate {
     let (sequence, rules) = (chain.sequence, junk(chain, PART_BYTES, chain.sequence));
-    ChainUpdate::Upgrade { chain: chain.name.clone(), sequence, rules, from_number: u64::MAX }
+    ChainUpdate::upgrade(chain.name.clone(), sequence, rules, Some(u64::MAX))
 }
 
 /// The next chain update of an owner who wants all the room for modules. It puts half of its quota
@@ -26,16 +26,21 @@ pub fn hoard(chain: &Chain) -> ChainUpdate {
         let part = Part::split(rules).find(|part| part.offset == offset)?;
         Some(ChainUpdate::Upload { chain: name.clone(), sequence, part })
     };
-    if chain.schedule().count() > 1 {
+    if chain.all_rules().count() > 1 {
         let free = u64::from(quota).saturating_sub(chain.module_bytes()) as usize;
         let bytes = if free > PART_BYTES { free } else { quota as usize };
         return upload(&junk(chain, bytes, 1), 0).expect("a module has a first part");
     }
     let rules = junk(chain, quota as usize / 2, 0);
-    let (module, limits) = (rules.module_hash(), rules.limits);
+    let (module, limits) = (rules.module_hash(), rules.limits.into());
     let received = chain.upload().filter(|it| it.module == module).map_or(0, |it| it.received());
     let chain = name.clone();
-    let park =
-        ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number: u64::MAX };
+    let park = ChainUpdate::UpgradeToStored {
+        chain,
+        sequence,
+        module,
+        limits,
+        from_number: Some(u64::MAX),
+    };
     upload(&rules, received).unwrap_or(park)
 }

@@ -96,7 +96,9 @@ impl Gateway {
     ) -> Result<Status, Error> {
         let bundle = self.prepare(parent, bundle).await?;
         let (chain, parent, head) = (&self.chain, &parent.id, hex::encode(head));
-        let path = format!("chains/{chain}/blocks?wait=final&parent={parent}&head={head}");
+        // Every version gives the same heads, and what an upgrade forbids must not pass under the old one.
+        let path =
+            format!("chains/{chain}/blocks?wait=final&parent={parent}&head={head}&rules=newest");
         for _ in 0..TRIES {
             let post = || self.request(Method::POST, &path).body(bundle.clone());
             let status: Status = self.send(post).await?.json().await?;

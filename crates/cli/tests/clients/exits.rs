@@ -169,7 +169,7 @@ pub fn an_upgrade_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet
             let raced = net.command(&[&upgrade, order].concat()).output().unwrap();
             rival.wait().unwrap();
             let after = terms();
-            let has_lost = ["schedule", "outgoing"].iter().all(|key| after[key] == before[key]);
+            let has_lost = after["schedule"] == before["schedule"];
             assert_eq!(raced.status.success(), !has_lost, "{order:?}: {after}");
             net.prints(&[&upgrade[..], &["--from=1"]].concat());
             has_lost.then_some(())
@@ -195,9 +195,8 @@ pub fn a_cut_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, cha
         let raced = net.command(&at_once).output().unwrap();
         rival.wait().unwrap();
         let after = terms();
-        let mut spared = after["outgoing"].as_array().into_iter().flatten();
-        let has_lost =
-            spared.any(|it| it["rules"]["limits"]["bundle_bytes"].as_u64().unwrap() > bytes);
+        let mut spared = after["schedule"].as_array().unwrap().iter();
+        let has_lost = spared.any(|it| it["limits"]["bundle_bytes"].as_u64().unwrap() > bytes);
         assert_eq!(raced.status.success(), !has_lost, "{after}");
         net.prints(&["chain", "upgrade", chain, &module, "--key", key, "--from=1"]);
         has_lost.then_some(())

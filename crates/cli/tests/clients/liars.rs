@@ -90,7 +90,7 @@ impl Producer {
         let own = genesis.chains.iter().find(|own| own.name.as_str() == chain).unwrap().clone();
         let key =
             SigningKey::new(&lattice_node::keyfile::read(net.key(chain).as_ref(), None).unwrap());
-        Self { genesis, key, origin: own.origin(), rules: own.rules.hash(), chain: own.name }
+        Self { genesis, key, origin: own.origin(), rules: own.terms().hash(), chain: own.name }
     }
 
     pub fn client(&self) -> Client {

@@ -7,7 +7,9 @@ use super::{Ending, Undelivered};
 use crate::{
     Client, Code, Draft, Error, RunError, Runner, begins_a_line, blocking, draft::describes,
 };
-use lattice_protocol::{Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, Tip, ValidatorIndex};
+use lattice_protocol::{
+    Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, TimedRules, Tip, ValidatorIndex,
+};
 
 /// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
 /// Nothing changes that of a block which has outlived its time or its letters' proofs.
@@ -132,12 +134,12 @@ impl Client {
         .await
     }
 
-    /// How the block exceeds the time that it has now, on this machine, if it is known to.
+    /// How the block exceeds its time, on this machine, if it is known to.
     pub(super) async fn overrun(&self, draft: &Draft) -> Option<String> {
         let (header, bundle) = (draft.header.body.clone(), draft.bundle.clone());
-        let terms = self.hasty().certain_chain(&header.chain).await.ok()?;
-        let rules = self.hasty().rules(&header.chain, header.number, header.rules).await.ok()?;
-        let declared_ms = header.time_ms(terms.allowance.reservation.cpu_ms);
+        let TimedRules { rules, cpu_ms } =
+            self.hasty().timed_rules(&header.chain, header.number, header.rules).await.ok()?;
+        let declared_ms = header.time_ms(cpu_ms);
         let time = RunTime::new(declared_ms, header.bundle_bytes, header.parts);
         let client = self.clone();
         let (_, took_ms) = blocking(move || {

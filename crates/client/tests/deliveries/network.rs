@@ -77,7 +77,7 @@ impl Network {
             included: own.origin(),
             backers: (0..validators.min(10)).collect(),
             spare_backers: Vec::new(),
-            rules: own.rules.hash(),
+            rules: own.terms().hash(),
             limits: own.rules.limits,
             schedule: Vec::new(),
             owner: own.owner,
@@ -90,7 +90,6 @@ impl Network {
             suspended: false,
             module_bytes: 0,
             upload: None,
-            outgoing: Vec::new(),
         };
         Self { validator_set, info, net }
     }

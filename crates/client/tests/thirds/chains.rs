@@ -44,8 +44,8 @@ fn header(number: u64) -> &'static Header {
 }
 
 fn info(finalized: Tip, included: Tip) -> ChainInfo {
-    let ChainInfo { rules: hash, limits, .. } = NETWORK.info;
-    let schedule = vec![RulesInfo { from_number: finalized.number + 1, hash, limits }];
+    let schedule =
+        vec![RulesInfo { from_number: finalized.number + 1, ..NETWORK.info.rules_at(1) }];
     ChainInfo { finalized, included, schedule, ..NETWORK.info.clone() }
 }
 

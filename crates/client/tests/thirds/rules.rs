@@ -7,7 +7,7 @@ use axum::{
 };
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use lattice_client::{Client, Config};
-use lattice_protocol::Rules;
+use lattice_protocol::{Rules, TimedRules};
 use lattice_relay::testing::{chain, rules};
 use std::{
     convert::Infallible,
@@ -24,8 +24,8 @@ use tokio::{
 
 const PIECE: usize = 1 << 16;
 
-fn large() -> Rules {
-    Rules { module: vec![0; 4_000_000].into(), ..rules(0) }
+fn large() -> TimedRules {
+    TimedRules { rules: Rules { module: vec![0; 4_000_000].into(), ..rules(0) }, cpu_ms: 800 }
 }
 
 /// All answers share one link fairly. It counts the requests.
@@ -53,7 +53,7 @@ fn on_a_link(mbit: u64) -> (Client, Arc<AtomicUsize>) {
 async fn large_rules_are_fetched_once_for_all_who_need_them() {
     let ((client, asked), name, hash) = (on_a_link(25), chain(0), large().hash());
     for _ in 0..2 {
-        let fetched = join_all((0..3).map(|_| client.rules(&name, 1, hash))).await;
+        let fetched = join_all((0..3).map(|_| client.timed_rules(&name, 1, hash))).await;
         assert!(fetched.iter().all(|rules| rules.as_ref().is_ok_and(|it| it.hash() == hash)));
         assert_eq!(asked.load(Relaxed), 1, "copies shared the link");
     }

@@ -352,7 +352,7 @@ impl Gateway {
     /// What the child of `parent` takes by default.
     async fn offer(&self, terms: &ChainInfo, parent: Tip, mailbox: &Mailbox) -> Offer {
         let rules = terms.rules_at(parent.number + 1);
-        let (limits, epochs) = ((rules.limits, terms.allowance.reservation.cpu_ms), self.epochs());
+        let (limits, epochs) = ((rules.limits, rules.cpu_ms), self.epochs());
         let (aside, mailbox) = (self.set_aside(mailbox, rules.hash), mailbox.clone());
         let is_aside = move |from: &ChainName| {
             aside.get(from).is_some_and(|it| it.since.elapsed() < ASIDE_TIME)

@@ -1,7 +1,12 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::{Gateway, parents::follows, rivals::kept_out_by};
+use crate::{
+    Gateway,
+    parents::follows,
+    rivals::kept_out_by,
+    terms::{Wanted, under},
+};
 use axum::{
     Extension,
     body::Body,
@@ -56,6 +61,9 @@ pub(super) struct Options {
     /// Exactly so many messages from each sender, as in `a:3,b:1`. By default the senders take turns.
     #[param(value_type = Option<String>)]
     take: Option<Take>,
+    /// The hash of the rules to run, that of their module, or by default `newest`.
+    #[param(value_type = Option<String>)]
+    rules: Option<Wanted>,
 }
 
 /// A bundle, and what the answer's headers say of it.
@@ -202,7 +210,10 @@ impl Gateway {
     ) -> Result<Made, Problem> {
         // A block that this disk has lost may be the first try.
         self.ledger.borrow().may_sign()?;
-        let (number, hash) = (parent.number + 1, terms.rules_at(parent.number + 1).hash);
+        let choices = self.ledger.borrow().choices(terms, parent)?;
+        let terms =
+            &under(terms, lattice_client::chosen(choices, options.rules.and_then(Wanted::hash))?);
+        let (number, hash) = (parent.number + 1, terms.rules);
         let (rules, mailbox) =
             tokio::try_join!(self.rules_soon(number, hash), self.mailbox_of(parent))?;
         if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
@@ -222,7 +233,7 @@ impl Gateway {
             Some(take) => Err(self.take(take, &mailbox).await?),
             None => Ok(self.offer(terms, parent, &mailbox).await),
         };
-        let (limits, cpu_ms) = (rules.limits, terms.allowance.reservation.cpu_ms);
+        let (limits, cpu_ms) = (rules.limits, terms.rules_at(number).cpu_ms);
         let block =
             Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);

@@ -152,7 +152,7 @@ impl Gateway {
             return Ok(false);
         };
         let newest = self.ledger.borrow().newest(&terms).filter(|tip| tip.id == parent);
-        let is_outgoing = |tip: Tip| terms.outgoing.iter().any(|it| it.last_number > tip.number);
+        let is_outgoing = |tip: Tip| terms.choices(tip.number + 1).count() > 1;
         let may_differ = match refusal.code {
             Code::TooSlow | Code::Unavailable => true,
             Code::TooLarge | Code::InvalidBlock => has_mail || newest.is_none_or(is_outgoing),

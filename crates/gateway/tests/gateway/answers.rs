@@ -177,7 +177,8 @@ async fn the_rules_of_a_final_block_are_not_answered_with_those_of_the_next() {
 #[tokio::test]
 async fn the_next_blocks_rules_are_not_denied_because_the_chain_moves_on() {
     let validators = Validators::start(4).await;
-    validators.chain.lock().rules = lattice_relay::testing::rules(1).hash();
+    validators.chain.lock().rules =
+        lattice_relay::testing::usual_hash(&lattice_relay::testing::rules(1));
     let gateway = validators.gateway().await;
     for code in [Code::Stale, Code::WrongRules] {
         validators.script(move |_, path| no(code).filter(|_| path.last() == Some(&"rules")));

@@ -202,8 +202,7 @@ async fn only_a_force_of_its_own_number_gives_a_damaged_block_up_and_that_outlas
 async fn a_lost_block_can_be_posted_again_after_an_upgrade() {
     let validators = Validators::start(4).await;
     let (blocks, disk) = losing(&validators, &[2]).await;
-    crate::repeats::cut_to_seven_bytes(&validators);
-    validators.chain.lock().outgoing[0].last_number = 3;
+    crate::repeats::cut_to_seven_bytes(&validators, 3);
     let gateway = validators.gateway_on(disk, None).await;
     waits_for(&gateway, "", &blocks[1]).await;
     let (_, body) = gateway.post(&format!("parent={}", id(&blocks[0])), BUNDLES[1]).await;

@@ -36,7 +36,7 @@ fn change_unseen(validators: &Validators, change: impl FnOnce(&mut ChainInfo)) {
 async fn new_tips_are_not_given_with_the_rules_of_old_ones() {
     let validators = Validators::start(4).await;
     let old = validators.chain.lock().clone();
-    let next = RulesInfo { from_number: 2, hash: Digest([2; 32]), limits: old.limits };
+    let next = RulesInfo { from_number: 2, hash: Digest([2; 32]), ..old.rules_at(1) };
     let new = ChainInfo {
         finalized: FIRST,
         included: FIRST,

@@ -58,10 +58,11 @@ async fn a_refusal_by_new_limits_frees_no_body_that_another_gateway_has() {
     let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
     let (first, standby) = (validators.gateway().await, validators.gateway().await);
     let own = first.patiently(&query, "12345678").await.1;
-    cut_to_seven_bytes(&validators);
+    cut_to_seven_bytes(&validators, 1);
     assert_eq!(gist(standby.patiently(&query, "12345678").await), json!([413, "too-large", null]));
     // The team keeps its parent, and puts a smaller block there.
-    assert_eq!(standby.patiently(&query, "smaller").await.0, 200);
+    let old = format!("{query}&rules={}", header_of(&own).rules);
+    assert_eq!(standby.patiently(&old, "smaller").await.0, 200);
     finalize(&validators, header_of(&own));
     let smaller = standby.patiently(&query, "smaller").await;
     assert_eq!(gist(smaller), json!([409, "wrong-parent", own["id"]]));

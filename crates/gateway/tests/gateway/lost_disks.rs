@@ -21,7 +21,15 @@ use std::{
 pub fn draft(validators: &Validators, parent: Tip, bytes: usize) -> Draft {
     let (key, bundle) = (SigningKey::new(&PRODUCER), bytes::Bytes::from(vec![0; bytes]));
     let head = Runner::default().run(&rules(0), parent.head, bundle.clone()).unwrap().head;
-    Draft::new(&validators.set, &key, chain(0), parent, rules(0).hash(), head, bundle)
+    Draft::new(
+        &validators.set,
+        &key,
+        chain(0),
+        parent,
+        lattice_relay::testing::usual_hash(&rules(0)),
+        head,
+        bundle,
+    )
 }
 
 /// Validators from `first_holder` on list `drafts`. A rebuild gives `failure`, or else the bundle.
@@ -65,7 +73,7 @@ async fn a_wiped_gateway_carries_on_from_its_saved_blocks() {
     let second = draft(&validators, first.tip(), 8);
     // A lying backer has had this one stored too. It can never be final.
     let key = SigningKey::new(&PRODUCER);
-    let (hash, bundle) = (rules(0).hash(), first.bundle.clone());
+    let (hash, bundle) = (lattice_relay::testing::usual_hash(&rules(0)), first.bundle.clone());
     let invalid = Draft::new(&validators.set, &key, chain(0), origin, hash, Head([1; 32]), bundle);
     let gateway = wiped(&validators, vec![invalid, second.clone(), first], 399, None).await;
     assert_contested(
@@ -90,7 +98,8 @@ async fn a_held_parent_that_is_invalid_is_called_failed() {
     for failure in [None, Some(Code::InvalidBlock)] {
         let validators = Validators::start(4).await;
         let (origin, key) = (validators.chain.lock().included, SigningKey::new(&PRODUCER));
-        let (set, hash, bundle) = (&validators.set, rules(0).hash(), vec![0; 8].into());
+        let (set, hash, bundle) =
+            (&validators.set, lattice_relay::testing::usual_hash(&rules(0)), vec![0; 8].into());
         let invalid = Draft::new(set, &key, chain(0), origin, hash, Head([1; 32]), bundle);
         let line = vec![invalid.clone(), draft(&validators, invalid.tip(), 8)];
         let gateway = wiped(&validators, line.clone(), 0, failure).await;
@@ -246,9 +255,8 @@ async fn a_wiped_gateway_carries_on_from_a_stored_block_of_outgoing_rules() {
     let validators = Validators::start(4).await;
     let old = validators.chain.lock().clone();
     let stored = draft(&validators, old.included, 8);
-    let outgoing = vec![lattice_protocol::OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
-    *validators.chain.lock() =
-        lattice_protocol::ChainInfo { rules: rules(1).hash(), outgoing, ..old };
+    crate::repeats::cut_to_seven_bytes(&validators, 2);
     let gateway = wiped(&validators, vec![stored.clone()], 0, None).await;
-    assert_eq!(gateway.patiently("", "next").await.1["parent"], stored.id().to_string());
+    let query = format!("rules={}", old.rules);
+    assert_eq!(gateway.patiently(&query, "next").await.1["parent"], stored.id().to_string());
 }

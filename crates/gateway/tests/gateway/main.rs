@@ -21,4 +21,5 @@ mod signing;
 mod slow_rules;
 mod stand_in;
 mod strays;
+mod terms;
 mod twins;

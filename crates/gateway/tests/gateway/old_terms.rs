@@ -75,7 +75,7 @@ async fn a_look_from_just_before_a_post_refuses_nothing() {
 async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() {
     let validators = Validators::start(4).await;
     // The genesis has only the first rules.
-    validators.chain.lock().rules = rules(1).hash();
+    validators.chain.lock().rules = lattice_relay::testing::usual_hash(&rules(1));
     let gateway = validators.gateway().await;
     wait_for_readiness(&gateway, 200).await;
     let (chain, (looks, seen)) = (validators.clone(), watch::channel(None));

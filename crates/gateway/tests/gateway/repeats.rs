@@ -8,7 +8,7 @@ use crate::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
-use lattice_protocol::{ChainInfo, Limits, OutgoingInfo, USUAL_BUNDLE_BYTES};
+use lattice_protocol::{ChainInfo, Limits, RulesInfo, Terms, USUAL_BUNDLE_BYTES};
 use lattice_relay::testing::rules;
 use std::{fs, time::Instant};
 use tokio::{
@@ -122,11 +122,14 @@ async fn an_empty_disk_does_not_call_the_repeat_of_a_final_block_untaken() {
     assert_eq!(gateway.post(&query, "a").await.1["id"], proofs[0].ruling.block.to_string());
 }
 
-pub fn cut_to_seven_bytes(validators: &Validators) {
-    let old = validators.chain.lock().clone();
-    let outgoing = vec![OutgoingInfo { rules: old.rules_at(1), last_number: 1 }];
-    let limits = Limits { bundle_bytes: 7, ..old.limits };
-    *validators.chain.lock() = ChainInfo { rules: rules(1).hash(), limits, outgoing, ..old };
+/// The old terms last up to this block.
+pub fn cut_to_seven_bytes(validators: &Validators, last_number: u64) {
+    let chain = validators.chain.lock().clone();
+    let old = rules(0).terms(chain.allowance.reservation.cpu_ms);
+    let new = Terms { limits: Limits { bundle_bytes: 7, ..old.limits }, ..old };
+    let schedule = vec![RulesInfo::new(old, 1, last_number), RulesInfo::new(new, 1, u64::MAX)];
+    *validators.chain.lock() =
+        ChainInfo { rules: new.hash(), limits: new.limits, schedule, ..chain };
 }
 
 /// Bug 1853.
@@ -137,8 +140,7 @@ async fn a_body_that_is_stored_on_its_parents_twin_is_not_refused() {
     let twin = standby.patiently("cpu_ms=5", "\0\0\0\0\0\0\0\0").await.1;
     let first = draft(&validators, validators.chain.lock().included, 8);
     validators.script(holding(vec![draft(&validators, first.tip(), 8), first], 0, None));
-    cut_to_seven_bytes(&validators);
-    validators.chain.lock().outgoing[0].last_number = 2;
+    cut_to_seven_bytes(&validators, 2);
     let query = format!("parent={}", twin["id"].as_str().unwrap());
     assert_eq!(standby.patiently(&query, "12345678").await.0, 413);
     assert_eq!(standby.post(&query, "\0\0\0\0\0\0\0\0").await.0, 500);
@@ -165,7 +167,7 @@ async fn a_stored_block_of_outgoing_rules_is_not_refused_by_the_new_ones() {
     until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
     let stored = draft(&validators, validators.chain.lock().included, 8);
     validators.script(holding(vec![stored.clone()], 0, None));
-    cut_to_seven_bytes(&validators);
+    cut_to_seven_bytes(&validators, 1);
     assert_eq!(standby.post_as_is(&query, "12345678").await.0, 413);
     let (_, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
     assert_eq!(body["id"], stored.id().to_string(), "{body}");

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 async fn rules_that_are_slow_to_come_hold_up_no_other_post_and_are_not_given_up() {
     let (validators, mut new) = (Validators::start(4).await, rules(0));
     new.limits.fuel -= 1;
+    let new = lattice_protocol::TimedRules { rules: new, cpu_ms: 800 };
     validators.chain.lock().rules = new.hash();
     let (release, json) = (watch::Sender::new(false), serde_json::to_vec(&new).unwrap());
     let gate = release.clone();

@@ -82,7 +82,7 @@ impl Validators {
             included: own.origin(),
             backers: (0..count.min(10)).collect(),
             spare_backers: Vec::new(),
-            rules: own.rules.hash(),
+            rules: own.terms().hash(),
             limits: own.rules.limits,
             schedule: Vec::new(),
             owner: own.owner,
@@ -95,7 +95,6 @@ impl Validators {
             suspended: false,
             module_bytes: 0,
             upload: None,
-            outgoing: Vec::new(),
         };
         let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
         let this = Arc::new(Self {

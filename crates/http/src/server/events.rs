@@ -29,6 +29,7 @@ use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_secs(10);
 /// A server that cannot answer for this long ends the stream, so that its client tries another.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
@@ -49,6 +50,13 @@ pub(super) struct Options {
     // it on wherever the server is not trusted. See `journal/decisions/gateway/history-and-archives.md`.
     #[serde(default)]
     proofs: bool,
+    /// Also send the chain's `schedule`, in events named `rules` without ids: at the start, and whenever
+    /// an order or a block has changed which rules may be named.
+    // It tells a producer of an upgrade. It is off because the data of every other event is a block's
+    // status, on which clients rely. Turn it on in a producer or a follower that keeps state. There is no
+    // gain to measure. See `journal/decisions/rules/terms-and-next.md`.
+    #[serde(default)]
+    rules: bool,
 }
 
 /// A chain's final blocks, in order. Each event's data is a block's status, and its id the block's number.
@@ -92,6 +100,11 @@ pub(super) async fn chain_events(
         Some(true) => site.reads.stages(&name),
         _ => stream::empty().boxed(),
     };
+    let rules = if options.rules {
+        schedules(site.clone(), name.clone()).boxed()
+    } else {
+        stream::empty().boxed()
+    };
     // An id without data is no event. It makes an EventSource that has had no block yet resume here.
     let start = (after.is_none() && is_event_source(&headers))
         .then(|| Event::default().id((next - 1).to_string()));
@@ -101,10 +114,27 @@ pub(super) async fn chain_events(
             event(BlockStatus::new(&header, Stage::Final), proof.filter(|_| options.proofs));
         Some((Some(event.id(number.to_string())), (site, name, number + 1)))
     });
-    let stages = stages.map(|status| Some(event(status, None)));
+    let stages = stream::select(stages.map(|status| event(status, None)), rules).map(Some);
     let both = stream::select(finals.chain(stream::iter([None])), stages);
     let until_finals_end = both.scan((), |(), event| std::future::ready(event));
     Ok(event_stream(permit, stream::iter(start).chain(until_finals_end)))
+}
+
+/// Each gives the whole schedule, so a client that resumes has missed nothing that still matters.
+fn schedules(site: Site, name: ChainName) -> impl Stream<Item = Event> {
+    stream::unfold((site, name, Vec::new()), async |(site, name, sent)| {
+        loop {
+            if let Ok(schedule) = site.reads.schedule(&name).await {
+                // The first numbers move with every block.
+                let news = Vec::from_iter(schedule.iter().map(|it| (it.hash, it.last_number)));
+                if news != sent {
+                    let data = serde_json::json!({"schedule": schedule}).to_string();
+                    return Some((Event::default().event("rules").data(data), (site, name, news)));
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    })
 }
 
 /// Browsers send `Accept`, but the standard demands only `Last-Event-ID`.
@@ -141,7 +171,7 @@ async fn final_block(
             Ok(block) => return Some(block),
             Err(problem) if problem.code == Code::NotFinal => answered = Instant::now(),
             Err(problem) if problem.code == Code::Expired => break,
-            Err(_) => sleep(Duration::from_millis(250)).await,
+            Err(_) => sleep(PAUSE).await,
         }
     }
     None

@@ -19,7 +19,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, Rules};
+use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use utoipa::{
@@ -45,13 +45,17 @@ pub trait Reads: Send + Sync + 'static {
     /// The proof that the block is final, invalid or orphaned.
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
+    /// A chain's schedule as the server has last heard it. It is asked for several times a second.
+    async fn schedule(&self, name: &ChainName) -> Result<Vec<RulesInfo>, Problem> {
+        Ok(self.chain(name).await?.schedule)
+    }
     /// By default, those of the next block to be included.
     async fn rules(
         &self,
         name: &ChainName,
         number: Option<u64>,
         hash: Option<Digest>,
-    ) -> Result<Rules, Problem>;
+    ) -> Result<TimedRules, Problem>;
     /// Fails with [`Code::NotFinal`] while the chain is shorter.
     async fn final_block(
         &self,
@@ -340,7 +344,7 @@ async fn chain(
 
 /// A chain's module and limits.
 #[utoipa::path(get, path = "/v1/chains/{name}/rules", params(("name" = ChainName, Path), At, Hint),
-    responses((status = 200, description = "Its rules", body = Rules)))]
+    responses((status = 200, description = "Its rules", body = TimedRules)))]
 async fn rules(
     State(site): State<Site>,
     Path(name): Path<ChainName>,

@@ -77,8 +77,7 @@ fn rules_without_mail_lose_no_message_and_their_successors_get_none_again() {
     let letter = world.make(0, &send(1, &["a", "b"]), &[]).letter(1);
     world.make(1, b"", &[&letter.only(0..1)]);
     for (sequence, rules) in [(0, testing::rules(0)), (1, POSTMAN.clone())] {
-        let upgrade =
-            ChainUpdate::Upgrade { chain: chain(1), sequence, rules, from_number: sequence + 2 };
+        let upgrade = ChainUpdate::upgrade(chain(1), sequence, rules, Some(sequence + 2));
         world.net.step(&[world.net.chain_update(&world.net.producer, upgrade)]);
     }
     fails(world.prepare(1, &[0; 8], &[&letter.only(1..2)]), "do not receive every message");
@@ -111,12 +110,7 @@ fn the_rules_see_the_blocks_time_and_their_strictest_age_ends_it() {
 #[test]
 fn no_producer_begins_a_mailbox_under_rules_without_mail() {
     let mut world = World::new(4, 1);
-    let upgrade = ChainUpdate::Upgrade {
-        chain: chain(0),
-        sequence: 0,
-        rules: testing::rules(0),
-        from_number: 1,
-    };
+    let upgrade = ChainUpdate::upgrade(chain(0), 0, testing::rules(0), Some(1));
     world.net.step(&[world.net.chain_update(&world.net.producer, upgrade)]);
     let prepared = world.prepare(0, &[0; 8], &[]).unwrap();
     world.rejects(&world.honest(0, &prepared), "can begin a mailbox");

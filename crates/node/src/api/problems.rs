@@ -48,10 +48,8 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
         (Rejection::NameTaken, _) => return Code::Stale.because(why),
         // The network's limits are shared by all chains' allowances.
         (
-            Rejection::Limit { .. },
-            ChainUpdate::Register(_)
-            | ChainUpdate::RegisterUntil { .. }
-            | ChainUpdate::SetAllowance { .. },
+            Rejection::Limit { .. } | Rejection::NoRoom { .. },
+            ChainUpdate::RegisterUntil { .. } | ChainUpdate::SetAllowance { .. },
         ) => None,
         _ if chain_update.registration().is_some() => Some(0),
         _ => version,
@@ -107,8 +105,11 @@ fn a_rejection_names_the_terms_that_it_went_by_unless_it_may_rest_on_more() {
         let problem = rejected_chain_update(&net.state, chain_update, why);
         (problem.code, problem.chain_updates)
     };
-    let register =
-        ChainUpdate::Register(Registration::new(chain(1), net.producer.public(), rules(0)));
+    let register = lattice_relay::testing::register(Registration::new(
+        chain(1),
+        net.producer.public(),
+        rules(0),
+    ));
     let full = Rejection::Limit { name: "room", limit: 1, found: 2 };
     assert_eq!(
         said(&suspend, Rejection::WrongSequence { expected: 1 }),

@@ -5,6 +5,7 @@
 //! drains slowly, a chain that owes too much is refused, and a leader serves the chains that owe
 //! least first.
 
+mod terms;
 mod vet;
 
 pub use vet::MAX_CHAINS;
@@ -80,84 +81,19 @@ impl State {
             && self.admission_bytes(&it.body) > PART_BYTES as u64)
     }
 
-    /// The rules that a vetted chain update brings, but for those of an upload.
-    fn new_rules(&self, chain_update: &ChainUpdate) -> Vec<Arc<Registered>> {
-        let rules = match (chain_update, self.chain(chain_update.chain())) {
-            (
-                ChainUpdate::Register(Registration { rules, .. })
-                | ChainUpdate::RegisterUntil { registration: Registration { rules, .. }, .. }
-                | ChainUpdate::Upgrade { rules, .. },
-                _,
-            ) => {
-                vec![Arc::new(Registered::new(rules.clone()))]
-            }
-            (ChainUpdate::UpgradeToStored { module, limits, .. }, Some(chain)) => {
-                Vec::from_iter(chain.kept(*module).map(|kept| Arc::new(kept.with_limits(*limits))))
-            }
-            (
-                ChainUpdate::SetAllowance { allowance, from_number, .. }
-                | ChainUpdate::LowerAllowance { allowance, from_number, .. },
-                Some(chain),
-            ) => {
-                let upgrades = chain.limited(allowance.limits, *from_number);
-                upgrades.into_iter().map(|(_, rules)| rules).collect()
-            }
-            _ => Vec::new(),
-        };
-        rules.into_iter().filter(|new| !new.rules.module.is_empty()).collect()
-    }
-
-    /// The upload that a vetted chain update would put in force.
-    fn adopted(
-        &self,
-        chain_update: &ChainUpdate,
-    ) -> Option<(&crate::Upload, lattice_protocol::Limits)> {
-        let ChainUpdate::UpgradeToStored { chain, module, limits, .. } = chain_update else {
-            return None;
-        };
-        let chain = self.chain(chain).filter(|chain| chain.kept(*module).is_none())?;
-        Some((chain.upload()?, *limits))
-    }
-
-    fn admission_bytes(&self, chain_update: &ChainUpdate) -> u64 {
-        let uploaded =
-            self.adopted(chain_update).map_or(0, |(upload, _)| upload.module_bytes.into());
-        let rules = self.new_rules(chain_update);
-        uploaded + rules.iter().map(|new| new.rules.module.len() as u64).sum::<u64>()
-    }
-
-    /// Whether it names the rules that the chain has already, which nobody need admit or prepare again.
-    fn repeats_rules(&self, chain_update: &ChainUpdate) -> bool {
-        let ChainUpdate::UpgradeToStored { chain, module, limits, .. } = chain_update else {
-            return false;
-        };
-        let mut schedule = self.chain(chain).into_iter().flat_map(Chain::schedule);
-        schedule.any(|(_, kept)| (kept.module_hash, kept.rules.limits) == (*module, *limits))
-    }
-
-    /// The costly part. Returns the rules that the chain update brings.
-    fn admitted(&self, chain_update: &ChainUpdate) -> Result<Vec<Arc<Registered>>, Rejection> {
-        let mut rules = self.new_rules(chain_update);
-        if let Some((upload, limits)) = self.adopted(chain_update) {
-            rules.push(Arc::new(upload.assemble(limits)?));
-        }
-        rules.iter().try_for_each(|new| new.admit(self.chain(chain_update.chain())))?;
-        Ok(rules)
-    }
-
     pub(crate) fn register_founding_chain(
         &mut self,
         validator_set: &ValidatorSet,
         registration: &Registration,
     ) -> Result<(), Rejection> {
         self.vet_registration(validator_set, registration)?;
-        Registered::new(registration.rules.clone()).admit(None)?;
+        Registered::first(registration).admit(None)?;
         self.register(registration);
         Ok(())
     }
 
     fn register(&mut self, registration: &Registration) {
-        let rules = self.stored(Registered::new(registration.rules.clone()));
+        let rules = self.stored(Registered::first(registration));
         let chain = Shared::new(Chain::new(registration, rules));
         self.chains.edit().insert(registration.name.clone(), chain);
     }
@@ -185,8 +121,7 @@ impl State {
     ) -> Option<Event> {
         let name = chain_update.chain().clone();
         Some(match chain_update {
-            ChainUpdate::Register(registration)
-            | ChainUpdate::RegisterUntil { registration, .. } => {
+            ChainUpdate::RegisterUntil { registration, .. } => {
                 self.register(registration);
                 Event::Registered { chain: name }
             }
@@ -195,9 +130,7 @@ impl State {
                 Event::ProducersChanged { chain: name }
             }
             ChainUpdate::Upload { part, .. } => {
-                let chain = self.edit_chain(&name);
-                chain.add_part(part);
-                chain.drop_unfit_outgoing();
+                self.edit_chain(&name).add_part(part);
                 return None;
             }
             &ChainUpdate::Upgrade { from_number, .. }
@@ -205,14 +138,13 @@ impl State {
                 let rules = self.stored(Arc::unwrap_or_clone(admitted.pop()?));
                 let (chain, hash) = (self.edit_chain(&name), rules.hash);
                 chain.upgrade(rules, from_number);
-                let from_number = chain.upgrade_start(from_number);
                 Event::Upgraded { chain: name, rules: hash, from_number }
             }
-            &ChainUpdate::SetAllowance { allowance, from_number, .. }
-            | &ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
+            &ChainUpdate::SetAllowance { changes, from_number, .. }
+            | &ChainUpdate::LowerAllowance { changes, from_number, .. } => {
                 let (time_ms, chain) = (self.time_ms, self.edit_chain(&name));
                 let old_credit = chain.chain_update_credit();
-                chain.allow(allowance, from_number);
+                chain.amend(changes, from_number);
                 chain.cap_debt(time_ms);
                 chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }

@@ -1,19 +1,12 @@
 //! The cheap checks of a chain update: all but its signature and the admission of its module.
 
-use crate::{
-    Chain, Refusal, Rejection, State,
-    allowance::{ALLOWED, vet_limits},
-};
+use crate::{Chain, Refusal, Rejection, State, modules::bytes_of};
 use lattice_protocol::{
-    Allowance, ChainUpdate, Digest, Limits, MAX_PRODUCERS, PART_BYTES, Params, PublicKey,
-    Registration, Rules, SignedChainUpdate, ValidatorSet,
+    ChainUpdate, MAX_PRODUCERS, PART_BYTES, Params, Part, PublicKey, Registration,
+    SignedChainUpdate, ValidatorSet,
 };
-use std::collections::BTreeMap;
 
 pub const MAX_CHAINS: usize = 1024;
-
-/// Upgrades of one chain whose predecessors are still needed.
-const MAX_UPGRADES: u64 = 2;
 
 fn vet_producers(producers: &[PublicKey]) -> Result<(), Rejection> {
     let count = producers.len() as u64;
@@ -25,8 +18,8 @@ fn vet_module_size(params: &Params, bytes: u64) -> Result<(), Rejection> {
     Rejection::at_most("the network's cap on a module", bytes, params.module_bytes)
 }
 
-fn vet_one_part(rules: &Rules) -> Result<(), Rejection> {
-    let bytes = rules.module.len() as u64;
+fn vet_one_part(module: &[u8]) -> Result<(), Rejection> {
+    let bytes = module.len() as u64;
     Rejection::at_most("the most of a module in one order", bytes, PART_BYTES as u64)
 }
 
@@ -50,9 +43,8 @@ impl State {
         self.vet_update_in_change(chain_update)?;
         let chain = || self.ordered_chain(validator_set, signed);
         match chain_update {
-            ChainUpdate::Register(registration)
-            | ChainUpdate::RegisterUntil { registration, .. } => {
-                vet_one_part(&registration.rules)?;
+            ChainUpdate::RegisterUntil { registration, .. } => {
+                vet_one_part(&registration.rules.module)?;
                 self.with_away_chains().vet_registration(validator_set, registration)?;
                 let is_early = self.awaits_first_beacon(validator_set);
                 (!is_early).then_some(()).ok_or(Rejection::Awaits("the network's first beacon"))
@@ -60,39 +52,51 @@ impl State {
             ChainUpdate::SetProducers { producers, .. } => chain().and(vet_producers(producers)),
             ChainUpdate::Upload { part, .. } => {
                 vet_module_size(params, part.module_bytes.into())?;
-                chain()?.vet_part(part)
+                self.vet_upload(validator_set, chain()?, part)
             }
-            ChainUpdate::Upgrade { rules, from_number, .. } => {
-                let (chain, bytes) = (chain()?, rules.module.len() as u64);
+            ChainUpdate::Upgrade { module, .. } => {
+                let (chain, bytes) = (chain()?, module.len() as u64);
                 Rejection::at_least("a module's least size", bytes, 1)?;
-                vet_one_part(rules).and(vet_module_size(params, bytes))?;
-                chain.vet_upgrade((rules.module_hash(), bytes), rules.limits, *from_number)
+                vet_one_part(module).and(vet_module_size(params, bytes))?;
+                chain.vet_upgrade(chain_update, bytes)
             }
-            ChainUpdate::UpgradeToStored { module, limits, from_number, .. } => {
+            ChainUpdate::UpgradeToStored { module, .. } => {
                 let chain = chain()?;
-                chain.vet_upgrade((*module, chain.stored_bytes(*module)?), *limits, *from_number)
+                chain.vet_upgrade(chain_update, chain.stored_bytes(*module)?)
             }
-            ChainUpdate::SetAllowance { allowance, from_number, .. } => {
-                let chain = chain()?;
-                let whole = self.with_away_chains();
-                whole.vet_new_allowance(validator_set, chain, allowance, *from_number)?;
-                // An owner's upgrade can overtake it, so this is no fault of its sender.
-                let limited = chain.limited(allowance.limits, *from_number);
-                limited.iter().try_for_each(|(_, rules)| rules.vet_memory())
-            }
-            ChainUpdate::LowerAllowance { allowance, from_number, .. } => {
-                let chain = chain()?;
-                chain.vet_lowering(allowance)?;
-                // New limits are new rules, so they take a place among the waiting upgrades.
-                if !chain.limited(allowance.limits, *from_number).is_empty() {
-                    vet_upgrade_count(chain.upgrades.len())?;
+            ChainUpdate::SetAllowance { changes, from_number, .. }
+            | ChainUpdate::LowerAllowance { changes, from_number, .. } => {
+                let (chain, is_registrars) = (chain()?, chain_update.is_registrars());
+                let new = changes.applied_to(chain.allowance());
+                if !is_registrars {
+                    chain.vet_lowering(&new)?;
                 }
-                self.vet_new_allowance(validator_set, chain, allowance, *from_number)
+                chain.vet_amendment(*changes, *from_number, is_registrars)?;
+                let mut after = chain.clone();
+                after.amend(*changes, *from_number);
+                self.with_away_chains().vet_allowance(
+                    validator_set,
+                    (&chain.name, Some(&after)),
+                    &new,
+                )
             }
             ChainUpdate::SetSuspended { .. } => chain().map(drop),
-        }?;
-        let chain = self.chain(chain_update.chain());
-        chain.map_or(Ok(()), |chain| chain.vet_displacing(chain_update))
+        }
+    }
+
+    /// Beside a module that waits to be chosen, an upload can exceed the quota. It then borrows room
+    /// that no chain has been promised.
+    fn vet_upload(
+        &self,
+        validator_set: &ValidatorSet,
+        chain: &Chain,
+        part: &Part,
+    ) -> Result<(), Rejection> {
+        chain.vet_part(part)?;
+        let bytes = bytes_of(chain.all_rules()) + u64::from(part.module_bytes);
+        chain
+            .vet_quota(bytes)
+            .or_else(|_| self.with_away_chains().vet_module_room(validator_set, &chain.name, bytes))
     }
 
     /// Whether blocks alone can lift the rejection of this chain update. Final blocks free the places,
@@ -117,29 +121,25 @@ impl State {
         }
         // Another chain only ever makes room by moving on, so its last rules are the best case.
         let (name, mut later) = (signed.body.chain(), self.clone());
-        for chain in self.chains().filter(|it| !(it.serials.is_empty() && it.outgoing.is_empty())) {
+        for chain in self.chains().filter(|it| !it.serials.is_empty()) {
             let chain = later.edit_chain(&chain.name);
             chain.serials.clear();
-            chain.outgoing.retain(|_| chain.name == *name);
+            chain.skip_to(chain.finalized.number + 1, false);
         }
         for other in self.chains().filter(|other| other.name != *name) {
-            if let Some(from) = other.reachable_starts(None).skip(1).last() {
-                later.edit_chain(&other.name).skip_to(from);
+            if let Some(from) =
+                other.reachable_starts(None).last().filter(|_| other.schedule.waiting() > 0)
+            {
+                later.edit_chain(&other.name).skip_to(from, true);
             }
         }
         let Some(chain) = self.chain(name) else { return fits(&later) };
-        let own = match signed.body {
-            ChainUpdate::Upgrade { from_number, .. }
-            | ChainUpdate::UpgradeToStored { from_number, .. } => Some(from_number),
-            ChainUpdate::SetAllowance { from_number, .. }
-            | ChainUpdate::LowerAllowance { from_number, .. } => from_number,
-            _ => None,
-        };
-        chain.reachable_starts(own).any(|from| {
-            let mut later = later.clone();
-            later.edit_chain(name).skip_to(from);
-            fits(&later)
-        })
+        fits(&later)
+            || chain.reachable_starts(signed.body.from_number()).any(|from| {
+                let mut later = later.clone();
+                later.edit_chain(name).skip_to(from, true);
+                fits(&later)
+            })
     }
 
     /// The chain, if it is this signer's turn to give it this chain update.
@@ -171,17 +171,6 @@ impl State {
         Ok(chain)
     }
 
-    fn vet_new_allowance(
-        &self,
-        validator_set: &ValidatorSet,
-        chain: &Chain,
-        allowance: &Allowance,
-        from_number: Option<u64>,
-    ) -> Result<(), Rejection> {
-        chain.vet_start(chain.limits_from(from_number))?;
-        self.vet_allowance(validator_set, &chain.name, allowance)
-    }
-
     pub(crate) fn vet_registration(
         &self,
         validator_set: &ValidatorSet,
@@ -195,52 +184,25 @@ impl State {
         vet_producers(&new.producers)?;
         vet_module_size(validator_set.params(), bytes)?;
         Rejection::at_most("the chain's module quota", bytes, new.module_quota)?;
-        self.vet_allowance(validator_set, &new.name, &new.allowance())
+        self.vet_allowance(validator_set, (&new.name, None), &new.allowance())
     }
-}
-
-/// Whether one more may join those that are `waiting`.
-fn vet_upgrade_count(waiting: usize) -> Result<(), Rejection> {
-    Rejection::at_most("the most waiting upgrades of a chain", waiting as u64 + 1, MAX_UPGRADES)
 }
 
 impl Chain {
-    /// Nothing changes between two starts of rules. No chain gets near the last number.
+    /// Nothing changes between two starts of terms. No chain gets near the last number.
     fn reachable_starts(&self, new: Option<u64>) -> impl Iterator<Item = u64> {
-        let starts = self.schedule().map(|(from, _)| from).chain(new);
-        starts.filter(|from| (self.finalized.number + 1..u64::MAX / 2).contains(from))
+        let next = self.finalized.number + 1;
+        let starts = self.schedule.starts().map(move |from| from.max(next));
+        starts.chain(new).filter(move |from| (next..u64::MAX / 2).contains(from))
     }
 
-    /// As if every block before this one were final, and no other included.
-    fn skip_to(&mut self, number: u64) {
+    /// As if every block before this one were final, and no other included. Its producer may have
+    /// `switched` to the newest terms.
+    fn skip_to(&mut self, number: u64, switched: bool) {
         (self.finalized.number, self.included.number) = (number - 1, number - 1);
-        self.forget_the_past();
-    }
-
-    fn vet_start(&self, from_number: u64) -> Result<(), Rejection> {
-        let included = self.included.number;
-        (from_number > included).then_some(()).ok_or(Rejection::UpgradeInThePast { included })
-    }
-
-    pub(crate) fn stored_bytes(&self, module: Digest) -> Result<u64, Rejection> {
-        let kept = self.kept(module).map(|kept| kept.rules.module.len() as u64);
-        let uploaded = self.upload().filter(|upload| upload.module == module && upload.is_whole());
-        let bytes = kept.or(uploaded.map(|upload| upload.module_bytes.into()));
-        bytes.filter(|&bytes| bytes > 0).ok_or(Rejection::UnknownModule)
-    }
-
-    fn vet_upgrade(
-        &self,
-        module: (Digest, u64),
-        limits: Limits,
-        from_number: u64,
-    ) -> Result<(), Rejection> {
-        let from_number = self.upgrade_start(from_number);
-        self.vet_start(from_number)?;
-        vet_upgrade_count(self.upgrades.partition_point(|(from, _)| from.number < from_number))?;
-        vet_limits(limits, self.limits, ALLOWED)?;
-        let kept = self.schedule().filter(|(from, _)| *from < from_number);
-        let kept = kept.map(|(_, kept)| (kept.module_hash, kept.rules.module.len() as u64));
-        self.vet_quota(kept.chain([module]).collect::<BTreeMap<_, _>>().values().sum())
+        self.schedule.drop_after(0);
+        if switched {
+            self.schedule.switch_at(number);
+        }
     }
 }

@@ -102,7 +102,7 @@ impl State {
     /// The rules of the chains that are away, so that they can be compiled before those come.
     pub fn awaited_rules(&self) -> impl Iterator<Item = &Arc<Registered>> {
         let away = self.changes.arrivals.iter().flat_map(|arrivals| arrivals.away.values());
-        away.flat_map(|chain| chain.schedule()).map(|(_, rules)| rules)
+        away.flat_map(|chain| chain.all_rules())
     }
 
     pub fn is_away(&self, chain: &ChainName) -> bool {

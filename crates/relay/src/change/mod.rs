@@ -138,11 +138,11 @@ impl State {
     /// An opening must stay true of the modules and the allowances. A successor that may yet lapse
     /// registers nothing.
     pub(crate) fn vet_update_in_change(&self, update: &ChainUpdate) -> Result<(), Rejection> {
-        use ChainUpdate::{Register, RegisterUntil, SetAllowance, SetProducers, SetSuspended};
+        use ChainUpdate::{RegisterUntil, SetAllowance, SetProducers, SetSuspended};
         self.vet_serves(update.chain())?;
         let waits = match update {
             SetProducers { .. } | SetSuspended { .. } => false,
-            Register(_) | RegisterUntil { .. } if !self.is_settled() => self.closing().is_none(),
+            RegisterUntil { .. } if !self.is_settled() => self.closing().is_none(),
             SetAllowance { .. } if !self.is_settled() => false,
             _ => matches!(self.changes.phase, Phase::Adopted(_)),
         };

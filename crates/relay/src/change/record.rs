@@ -1,26 +1,25 @@
 //! What of a chain crosses into the next epoch.
 
 use crate::{
-    Chain, Registered, Rejection, State,
+    Chain, Rejection, State,
     modules::{Chains, read_chains, write_chains},
     shared::Shared,
 };
 use bytes::Bytes;
 use lattice_protocol::{Registration, Rules, decode, encode};
-use std::sync::Arc;
 
 impl Chain {
     /// The chain as the next epoch gets it. What is not copied here begins anew there: its buckets,
     /// and all that counts this epoch's time, serials or records.
     fn handed_over(&self) -> Self {
-        let mut next = Self::new(&self.registration(), self.rules.clone());
+        let mut next = Self::new(&self.registration(), self.schedule.in_force().clone());
         (next.included, next.finalized) = (self.finalized, self.finalized);
         (next.sequence, next.registrar_sequence) = (self.sequence, self.registrar_sequence);
         next.mailbox = self.mailbox;
         next.suspended_after = self.suspended_after;
         next.largest_bundle_bytes = self.largest_bundle_bytes;
-        next.upgrades.clone_from(&self.upgrades);
-        next.outgoing.clone_from(&self.outgoing);
+        next.schedule = self.schedule.clone();
+        next.schedule.drop_after(self.finalized.number);
         next.upload.clone_from(&self.upload);
         next.invalid.clone_from(&self.invalid);
         next.lapses.barred.clone_from(&self.lapses.barred);
@@ -45,11 +44,6 @@ impl Chain {
             module_quota: self.module_quota,
             ..Registration::new(self.name.clone(), self.owner, rules)
         }
-    }
-
-    /// All the rules that a block of it may still name.
-    pub(super) fn all_rules(&self) -> impl Iterator<Item = &Arc<Registered>> {
-        self.schedule().map(|(_, rules)| rules).chain(self.outgoing.iter().map(|it| &it.rules))
     }
 }
 
@@ -77,9 +71,7 @@ pub(super) fn leaf(old: &Chain) -> Bytes {
 /// The chain of a `leaf`, with what it lacks taken from the same chain in the opening.
 pub(super) fn arrived(leaf: &[u8], awaited: &Chain) -> Option<Chain> {
     let mut chain: Chain = decode(leaf).ok().filter(|it: &Chain| it.name == awaited.name)?;
-    let later = chain.upgrades.iter_mut().map(|(_, rules)| rules);
-    let outgoing = chain.outgoing.iter_mut().map(|it| &mut it.rules);
-    for rules in later.chain(outgoing).chain([&mut chain.rules]) {
+    for rules in chain.schedule.all_mut() {
         *rules = awaited.all_rules().find(|whole| whole.hash == rules.hash)?.clone();
     }
     chain.upload.clone_from(&awaited.upload);

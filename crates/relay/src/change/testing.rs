@@ -124,13 +124,13 @@ fn a_refused_module_stops_only_its_chain_and_stays_its_owners() {
     use lattice_protocol::{ChainUpdate, Rules};
     let mut old = Net::new(4, 2);
     let refused = Rules { module: "no module".into(), ..rules(0) };
-    old.state.edit_chain(&chain(0)).rules = Registered::new(refused).into();
+    old.state.edit_chain(&chain(0)).schedule =
+        crate::schedule::Schedule::new(Registered::new(refused, 800).into());
     let mut new = old.hand_over(&old.charter(0..4, &[None], old.validator_set.params().clone()));
     assert!(new.state.is_settled() && new.state.chain(&chain(0)).unwrap().has_rules());
     assert_eq!(new.state.admit(&new.sign(new.header(&chain(0), 0))), Err(Refusal::Suspended));
     new.include(&chain(1));
-    let upgrade =
-        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules: rules(0), from_number: 1 };
+    let upgrade = ChainUpdate::upgrade(chain(0), 0, rules(0), Some(1));
     let seizure = new.try_step(&[new.chain_update(&new.registrar, upgrade.clone())]);
     assert_eq!(seizure.err(), Some(Rejection::Unauthorised("owner")));
     let resume = ChainUpdate::SetSuspended { chain: chain(0), sequence: 0, suspended: false };

@@ -3,11 +3,11 @@
 use super::Golden;
 use crate::{
     Applied,
-    testing::{Net, chain, rules},
+    testing::{Net, chain, rules, usual_hash},
 };
 use lattice_protocol::{
-    Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, FROM_NEXT, Header,
-    Registration, RelayBlock, Rules, Signed, ValidatorIndex, Verdict, Waiver,
+    AllowanceChanges, Attestation, AvailabilityVote, BeaconShare, ChainUpdate, Entry, Header,
+    LimitChanges, Mean, Registration, RelayBlock, Rules, Signed, ValidatorIndex, Verdict, Waiver,
 };
 
 /// Enough validators for the draw to matter, and a multiple of three.
@@ -36,7 +36,8 @@ fn proof(golden: &mut Golden, net: &Net, name: &str, applied: &Applied) {
 
 fn chain_updates(golden: &mut Golden, net: &mut Net) {
     let (key, name) = (net.producer.clone(), chain(1));
-    let register = ChainUpdate::Register(Registration::new(name.clone(), key.public(), rules(1)));
+    let register =
+        lattice_relay::testing::register(Registration::new(name.clone(), key.public(), rules(1)));
     let register = net.chain_update(&net.registrar, register);
     step(golden, net, "register", &[register]);
     let producers = vec![net.identity(0).public()];
@@ -103,9 +104,10 @@ fn ticks(golden: &mut Golden, net: &mut Net) {
 fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
     let (owner, registrar) = (net.producer.clone(), net.registrar.clone());
     let registration = Registration::new(chain(2), owner.public(), rules(0));
-    let mut allowance = registration.allowance();
-    allowance.limits.bundle_bytes = 1000;
-    let (rules, from_number) = (Rules { limits: allowance.limits, ..rules(2) }, FROM_NEXT);
+    let limits = LimitChanges { bundle_bytes: Some(1000), ..Default::default() };
+    let changes =
+        AllowanceChanges { limits, mean_cpu_ms: Some(Mean::Stated(500)), ..Default::default() };
+    let smaller = Rules { limits: limits.applied_to(rules(2).limits), ..rules(2) };
     let mut order = |net: &mut Net, name, key, order| {
         let entry = net.chain_update(key, order);
         step(golden, net, name, &[entry]);
@@ -117,16 +119,15 @@ fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
         ChainUpdate::RegisterUntil { registration, last_height: 99 },
     );
     let cut =
-        ChainUpdate::SetAllowance { chain: chain(2), sequence: 0, allowance, from_number: None };
+        ChainUpdate::SetAllowance { chain: chain(2), sequence: 0, changes, from_number: None };
     order(net, "cut", &registrar, cut);
-    let spared = net.candidate(Header { bundle_bytes: 4_000_000, ..net.header(&chain(2), 0) });
+    let spared = net.candidate(Header {
+        bundle_bytes: 4_000_000,
+        rules: usual_hash(&rules(0)),
+        ..net.header(&chain(2), 0)
+    });
     net.step(&[Entry::Candidate(Box::new(spared))]);
-    order(
-        net,
-        "upgrade",
-        &owner,
-        ChainUpdate::Upgrade { chain: chain(2), sequence: 0, rules, from_number },
-    );
+    order(net, "upgrade", &owner, ChainUpdate::upgrade(chain(2), 0, smaller, None));
     let serial = net.state.next_serial() - 1;
     net.lapse(serial);
     golden.text("lapse: state root", net.state.root());

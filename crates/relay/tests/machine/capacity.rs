@@ -50,7 +50,8 @@ fn allow(net: &Net, change: impl FnOnce(&mut Allowance), from_number: Option<u64
     let old = net.state.chain(&chain(0)).unwrap();
     let (mut allowance, sequence) = (old.allowance(), old.registrar_sequence);
     change(&mut allowance);
-    let update = ChainUpdate::SetAllowance { chain: chain(0), sequence, allowance, from_number };
+    let changes = AllowanceChanges::between(old.allowance(), allowance);
+    let update = ChainUpdate::SetAllowance { chain: chain(0), sequence, changes, from_number };
     net.chain_update(&net.registrar, update)
 }
 
@@ -58,13 +59,14 @@ fn lower(net: &Net, change: impl FnOnce(&mut Allowance)) -> Entry {
     let old = net.state.chain(&chain(0)).unwrap();
     let (mut allowance, sequence, from_number) = (old.allowance(), old.sequence, None);
     change(&mut allowance);
-    let update = ChainUpdate::LowerAllowance { chain: chain(0), sequence, allowance, from_number };
+    let changes = AllowanceChanges::between(old.allowance(), allowance);
+    let update = ChainUpdate::LowerAllowance { chain: chain(0), sequence, changes, from_number };
     net.chain_update(&net.producer, update)
 }
 
 fn register(net: &Net, index: usize) -> Entry {
     let new = usual(chain(index), net.producer.public());
-    net.chain_update(&net.registrar, ChainUpdate::Register(new))
+    net.chain_update(&net.registrar, lattice_relay::testing::register(new))
 }
 
 #[track_caller]
@@ -197,9 +199,11 @@ fn a_higher_rate_gives_blocks_of_the_former_size_no_more_credit() {
     let faster = |it: &mut Allowance| {
         (it.limits.bundle_bytes, it.reservation.cpu_ms, it.interval_ms) = (1000, 10, 100);
     };
+    let rules = net.header(&chain(0), 0).rules;
     net.step(&[allow(&net, faster, None)]);
-    let admits =
-        |number| net.state.admit(&net.sign(Header { number, ..declaring(&net, 1, 5 << 20) }));
+    let admits = |number| {
+        net.state.admit(&net.sign(Header { number, rules, ..declaring(&net, 1, 5 << 20) }))
+    };
     assert!(admits(4).is_ok() && matches!(admits(5), Err(Refusal::Credit { unit: "bytes", .. })));
 }
 
@@ -300,14 +304,15 @@ fn a_rejected_registration_ends_at_its_last_height() {
     assert_eq!(rejection(&net, timely), lattice_relay::Rejection::NameTaken);
 }
 
-/// The commands give a registration a last height. This is one that was signed without.
+/// Bug 1019.
 #[test]
-#[should_panic(expected = "it takes effect")] // Open bug 1019.
-fn a_signed_registration_that_was_rejected_ends_with_the_registrars_next_order() {
-    let mut net = stating(1, 5);
-    let late = ChainUpdate::Register(usual(chain(9), net.producer.public()));
-    let late = net.chain_update(&net.registrar, late);
-    rejection(&net, late.clone());
-    net.step(&[allow(&net, |it| it.reservation.cpu_ms = 1, None)]);
-    assert!(net.try_step(&[late]).is_err(), "it takes effect");
+fn no_registration_lacks_a_last_height() {
+    let registration = usual(chain(9), stating(1, 5).producer.public());
+    let read = |json| serde_json::from_value::<ChainUpdate>(json).is_ok();
+    assert!(read(
+        serde_json::json!({"register_until": {"registration": registration, "last_height": 9}})
+    ));
+    assert!(!read(serde_json::json!({"register_until": {"registration": registration}})));
+    assert!(!read(serde_json::json!({"register": registration})));
+    assert!(decode::<ChainUpdate>(&encode(&(0_u8, registration))).is_err());
 }

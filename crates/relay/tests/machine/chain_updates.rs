@@ -4,12 +4,12 @@ use crate::{convict, entry, rejection};
 use lattice_protocol::*;
 use lattice_relay::{
     Refusal, Rejection,
-    testing::{Net, chain, rules},
+    testing::{Net, chain, rules, usual_hash},
 };
 
 fn upgrade(net: &Net, sequence: u64, from_number: u64) -> Entry {
     let chain_update =
-        ChainUpdate::Upgrade { chain: chain(0), sequence, rules: rules(sequence + 1), from_number };
+        ChainUpdate::upgrade(chain(0), sequence, rules(sequence + 1), Some(from_number));
     net.chain_update(&net.producer, chain_update)
 }
 
@@ -20,8 +20,11 @@ fn only_the_registrar_registers_and_only_within_the_limits() {
     let with = |fault: fn(&mut Registration)| {
         let mut registration = good.clone();
         fault(&mut registration);
-        let chain_update =
-            KeySigned::new(&net.validator_set, &net.registrar, ChainUpdate::Register(registration));
+        let chain_update = KeySigned::new(
+            &net.validator_set,
+            &net.registrar,
+            lattice_relay::testing::register(registration),
+        );
         let answer = net.state.check_chain_update(&net.validator_set, &chain_update);
         assert_eq!(answer, Err(rejection(&net, Entry::ChainUpdate(Box::new(chain_update)))));
         answer.unwrap_err()
@@ -37,15 +40,18 @@ fn only_the_registrar_registers_and_only_within_the_limits() {
         |r| r.rules.module = vec![0; PART_BYTES + 1].into(),
     ];
     assert!(out_of_range.into_iter().all(|f| matches!(with(f), Rejection::Limit { .. })));
-    let mut chain_update =
-        KeySigned::new(&net.validator_set, &net.producer, ChainUpdate::Register(good.clone()));
+    let mut chain_update = KeySigned::new(
+        &net.validator_set,
+        &net.producer,
+        lattice_relay::testing::register(good.clone()),
+    );
     let attempt = |chain_update: &SignedChainUpdate| {
         rejection(&net, Entry::ChainUpdate(Box::new(chain_update.clone())))
     };
     assert_eq!(attempt(&chain_update), Rejection::Unauthorised("registrar"));
     chain_update.key = net.registrar.public();
     assert_eq!(attempt(&chain_update), BadSignature("order").into());
-    net.step(&[net.chain_update(&net.registrar, ChainUpdate::Register(good))]);
+    net.step(&[net.chain_update(&net.registrar, lattice_relay::testing::register(good))]);
     net.include(&chain(1));
 }
 
@@ -89,12 +95,18 @@ fn an_upgrade_starts_at_its_number_and_survives_an_orphaning() {
     assert_eq!(rejection(&net, outdated), Refusal::WrongRules.into());
     let new = net.include(&chain(0));
     let named = |net: &Net, serial| net.block(serial).header.body.rules;
-    assert_eq!([named(&net, old), named(&net, new)], [rules(0).hash(), rules(1).hash()]);
+    assert_eq!(
+        [named(&net, old), named(&net, new)],
+        [usual_hash(&rules(0)), usual_hash(&rules(1))]
+    );
 
     convict(&mut net, old);
     let [old, new] = [0; 2].map(|_| net.include(&chain(0)));
-    assert_eq!([named(&net, old), named(&net, new)], [rules(0).hash(), rules(1).hash()]);
-    let kept = |net: &Net| net.state.chain(&chain(0)).unwrap().schedule().count();
+    assert_eq!(
+        [named(&net, old), named(&net, new)],
+        [usual_hash(&rules(0)), usual_hash(&rules(1))]
+    );
+    let kept = |net: &Net| net.state.chain(&chain(0)).unwrap().all_rules().count();
     assert_eq!(kept(&net), 2);
     net.approve(old);
     assert_eq!(kept(&net), 1);
@@ -103,9 +115,12 @@ fn an_upgrade_starts_at_its_number_and_survives_an_orphaning() {
 #[test]
 fn waiting_upgrades_are_few_and_can_be_replaced() {
     let mut net = Net::new(4, 1);
-    net.step(&[upgrade(&net, 0, 10), upgrade(&net, 1, 20)]);
-    assert!(matches!(rejection(&net, upgrade(&net, 2, 30)), Rejection::Limit { limit: 2, .. }));
-    net.step(&Vec::from_iter((2..16).map(|sequence| upgrade(&net, sequence, 5))));
+    net.step(&[upgrade(&net, 0, 10), upgrade(&net, 1, 20), upgrade(&net, 2, 25)]);
+    assert!(matches!(rejection(&net, upgrade(&net, 3, 30)), Rejection::Limit { limit: 3, .. }));
+    net.step(&Vec::from_iter((3..16).map(|sequence| upgrade(&net, sequence, 5))));
     let chain = net.state.chain(&chain(0)).unwrap();
-    assert_eq!([4, 5, 25].map(|n| chain.rules_at(n).hash), [0, 16, 16].map(|v| rules(v).hash()));
+    assert_eq!(
+        [4, 5, 25].map(|n| chain.rules_at(n).hash),
+        [0, 16, 16].map(|v| usual_hash(&rules(v)))
+    );
 }

@@ -55,8 +55,7 @@ fn final_block(net: &mut Net, index: usize) -> Proof {
 
 fn upgrade(net: &Net, variant: u64, from_number: u64) -> Entry {
     let sequence = net.state.chain(&chain(0)).map_or(0, |chain| chain.sequence);
-    let update =
-        ChainUpdate::Upgrade { chain: chain(0), sequence, rules: rules(variant), from_number };
+    let update = ChainUpdate::upgrade(chain(0), sequence, rules(variant), Some(from_number));
     net.chain_update(&net.producer, update)
 }
 
@@ -111,7 +110,7 @@ fn a_chain_crosses_whole_and_only_one_epoch_at_a_time_includes_its_blocks() {
     assert!(new.step(&[arrival(old.arrival())]).events.contains(&Event::Settled));
     let [before, after] = [&old, &new].map(|net| net.state.chain(&chain(0)).unwrap());
     assert_eq!((before.info(), before.finalized.number), (after.info(), 5));
-    assert!(before.schedule().eq(after.schedule()), "the modules have not come");
+    assert!(before.all_rules().eq(after.all_rules()), "the modules have not come");
     assert_eq!(new.state.chain(&chain(1)).unwrap().finalized.number, 1, "it has arrived twice");
     assert_eq!(final_block(&mut new, 0).header.number, 6);
 
@@ -341,7 +340,7 @@ fn forged_early_replayed_and_late_arrivals_change_nothing() {
     assert_eq!(rejection(&new, arrival(usurped)), FORGED_ARRIVAL);
 
     let key = new.producer.public();
-    let register = |name| ChainUpdate::Register(Registration::new(name, key, rules(0)));
+    let register = |name| lattice_relay::testing::register(Registration::new(name, key, rules(0)));
     assert_eq!(rejection(&new, new.chain_update(&new.registrar, register(chain(3)))), PAUSED);
     new.step(&[arrival(good.clone())]);
     assert_eq!(rejection(&new, arrival(good)), Rejection::Duplicate);

@@ -19,7 +19,7 @@ fn assert_reseeded(net: &Net) {
 fn a_founders_leaders_end_within_ten_views_of_the_first_registration() {
     let mut net = Net::at_genesis(4, 0, Params::default());
     let new = Registration::new(chain(0), net.producer.public(), rules(0));
-    let new = net.chain_update(&net.registrar, ChainUpdate::Register(new));
+    let new = net.chain_update(&net.registrar, lattice_relay::testing::register(new));
     assert!(matches!(rejection(&net, new.clone()), Rejection::Awaits(_)));
     net.step(&[Entry::Beacon(net.beacon(0)), new]);
     assert_reseeded(&net);

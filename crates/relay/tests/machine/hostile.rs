@@ -89,8 +89,7 @@ impl World {
             let owned = net.state.chain(&chain(0)).unwrap();
             let (sequence, rules) = (owned.sequence, rules(owned.sequence));
             let from_number = owned.included.number + rng.random_range(0..3);
-            let chain_update =
-                ChainUpdate::Upgrade { chain: chain(0), sequence, rules, from_number };
+            let chain_update = ChainUpdate::upgrade(chain(0), sequence, rules, Some(from_number));
             entries.push(net.chain_update(&net.producer, chain_update));
         }
         for replayed in self.sent.sample(rng, 6) {
@@ -208,8 +207,7 @@ fn the_root_covers_every_byte_of_a_snapshot() {
     crate::convict(&mut net, bad);
     let honest = net.everyone().find(|&v| net.state.may_accuse(v)).unwrap();
     net.draw(disputed);
-    let chain_update =
-        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules: rules(1), from_number: 9 };
+    let chain_update = ChainUpdate::upgrade(chain(0), 0, rules(1), Some(9));
     let nonce = Nonce { validator: 0, number: 1, nonce: Digest::ZERO };
     net.step(&[
         net.votes(honest, &[(disputed, Verdict::Invalid)]),

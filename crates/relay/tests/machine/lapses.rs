@@ -146,8 +146,7 @@ fn no_chain_update_ends_a_trial_or_changes_its_rules_and_a_snapshot_keeps_them()
     let mut net = Net::new(4, 1);
     let serial = net.include(&chain(0));
     net.lapse(serial);
-    let upgrade =
-        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules: rules(7), from_number: 1 };
+    let upgrade = ChainUpdate::upgrade(chain(0), 0, rules(7), Some(1));
     let lift = ChainUpdate::SetSuspended { chain: chain(0), sequence: 0, suspended: false };
     net.step(&[net.chain_update(&net.producer, upgrade)]);
     net.step(&[net.chain_update(&net.registrar, lift)]);

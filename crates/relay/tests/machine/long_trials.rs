@@ -22,12 +22,8 @@ fn waiting() -> Net {
 
 /// Gives chain 0 all the room that chain 1 leaves, and so many bytes more.
 fn grant(net: &Net, excess: u32) -> Entry {
-    let mut allowance = net.state.chain(&chain(0)).unwrap().allowance();
     let all = net.validator_set.params().total_module_bytes;
-    allowance.module_quota = all - allowance.module_quota + excess;
-    let order =
-        ChainUpdate::SetAllowance { chain: chain(0), sequence: 0, allowance, from_number: None };
-    net.chain_update(&net.registrar, order)
+    crate::terms::grant(net, None, |it| it.module_quota = all - it.module_quota + excess)
 }
 
 #[test]
@@ -41,7 +37,7 @@ fn a_trial_in_the_last_epoch_holds_up_no_other_chains_limits_and_keeps_its_own_r
 fn a_trial_in_the_last_epoch_holds_up_no_registration() {
     let register = |net: &Net, index| {
         let new = Registration::new(chain(index), net.producer.public(), rules(0));
-        net.chain_update(&net.registrar, ChainUpdate::Register(new))
+        net.chain_update(&net.registrar, lattice_relay::testing::register(new))
     };
     let mut net = waiting();
     assert_eq!([1, 2].map(|index| net.state.knows_of(&chain(index))), [false, true]);

@@ -13,12 +13,13 @@ mod lapses;
 mod links;
 mod long_trials;
 mod mail;
-mod outgoing;
+mod orders;
+mod overtaken;
 mod places;
 mod pool;
 mod pool_order;
-mod queues;
 mod tenants;
+mod terms;
 mod ticks;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};

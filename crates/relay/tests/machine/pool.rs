@@ -103,8 +103,9 @@ fn orders_never_exceed_their_share_and_the_rest_follows() {
     let mut pool = Pool::new(net.validator_set.clone());
     let large = Rules { module: lattice_executor::toy::padded(0, 30_000).into(), ..rules(0) };
     let register = |index| Registration::new(chain(index), net.producer.public(), large.clone());
-    let chain_updates = [0, 1, 2]
-        .map(|index| net.chain_update(&net.registrar, ChainUpdate::Register(register(index))));
+    let chain_updates = [0, 1, 2].map(|index| {
+        net.chain_update(&net.registrar, lattice_relay::testing::register(register(index)))
+    });
     let full = net.try_step(&chain_updates).unwrap_err();
     assert!(
         matches!(full, Rejection::Limit { limit, .. } if limit == MAX_CHAIN_UPDATE_BYTES as u64)

@@ -5,7 +5,7 @@ use lattice_executor::toy;
 use lattice_protocol::*;
 use lattice_relay::{
     Chain, Event, MAX_CHAIN_UPDATE_BYTES, Pool, Refusal, Rejection, State,
-    testing::{Net, chain, rules},
+    testing::{Net, chain, rules, usual_hash},
 };
 
 fn padded(variant: u64, bytes: usize) -> Rules {
@@ -18,7 +18,7 @@ fn of(net: &Net, index: usize) -> &Chain {
 
 fn upgrade(net: &Net, index: usize, rules: Rules, from_number: u64) -> Entry {
     let (chain, sequence) = (chain(index), of(net, index).sequence);
-    net.chain_update(&net.producer, ChainUpdate::Upgrade { chain, sequence, rules, from_number })
+    net.chain_update(&net.producer, ChainUpdate::upgrade(chain, sequence, rules, Some(from_number)))
 }
 
 fn part(net: &Net, index: usize, part: Part) -> Entry {
@@ -30,7 +30,8 @@ fn part(net: &Net, index: usize, part: Part) -> Entry {
 fn upload(net: &mut Net, index: usize, rules: &Rules, from_number: u64) -> Entry {
     Part::split(rules).for_each(|one| _ = net.step(&[part(net, index, one)]));
     let (chain, sequence) = (chain(index), of(net, index).sequence);
-    let (module, limits) = (rules.module_hash(), rules.limits);
+    let (module, limits, from_number) =
+        (rules.module_hash(), rules.limits.into(), Some(from_number));
     net.chain_update(
         &net.producer,
         ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number },
@@ -40,18 +41,20 @@ fn upload(net: &mut Net, index: usize, rules: &Rules, from_number: u64) -> Entry
 fn allow(net: &Net, index: usize, change: impl FnOnce(&mut Allowance)) -> Entry {
     let (mut allowance, sequence) = (of(net, index).allowance(), of(net, index).registrar_sequence);
     change(&mut allowance);
+    let changes = AllowanceChanges::between(of(net, index).allowance(), allowance);
     let chain_update =
-        ChainUpdate::SetAllowance { chain: chain(index), sequence, allowance, from_number: None };
+        ChainUpdate::SetAllowance { chain: chain(index), sequence, changes, from_number: None };
     net.chain_update(&net.registrar, chain_update)
 }
 
 fn lower(net: &Net, from: u64, change: impl FnOnce(&mut Allowance)) -> Entry {
     let (mut allowance, sequence) = (of(net, 0).allowance(), of(net, 0).sequence);
     change(&mut allowance);
+    let changes = AllowanceChanges::between(of(net, 0).allowance(), allowance);
     let (chain, from_number) = (chain(0), Some(from));
     net.chain_update(
         &net.producer,
-        ChainUpdate::LowerAllowance { chain, sequence, allowance, from_number },
+        ChainUpdate::LowerAllowance { chain, sequence, changes, from_number },
     )
 }
 
@@ -93,8 +96,12 @@ fn lowered_limits_spare_saved_blocks_and_bind_every_later_one() {
     // The owner cannot make the registrar's chain update out of date.
     net.step(&[upgrade(&net, 0, rules(2), 100)]);
     net.step(&[chain_update, saved]);
-    let fuel = |number| of(&net, 0).rules_at(number).rules.limits.fuel;
-    assert_eq!([WINDOW, WINDOW + 1, 100].map(fuel), [rules(0).limits.fuel, 500, 500]);
+    let most_fuel =
+        |number| of(&net, 0).info().choices(number).map(|it| it.limits.fuel).max().unwrap();
+    assert_eq!(
+        [queue(6000), queue(6000) + 1, 100].map(most_fuel),
+        [rules(0).limits.fuel, 500, 500]
+    );
     assert_eq!(of(&net, 0).rules_at(100).rules.module, rules(2).module);
     refused(&net, upgrade(&net, 0, rules(3), 2), "limit on fuel is 500");
     // Rules that could not start would leave checkers without a verdict.
@@ -104,9 +111,18 @@ fn lowered_limits_spare_saved_blocks_and_bind_every_later_one() {
 #[test]
 fn an_owner_cannot_pile_up_rules_by_lowering_its_limits_ever_earlier() {
     let mut net = Net::new(4, 1);
-    net.step(&[lower(&net, 1000, |a| a.limits.fuel = 500)]);
-    net.step(&[lower(&net, 999, |_| ())]);
-    refused(&net, lower(&net, 998, |_| ()), "waiting upgrades of a chain is 2");
+    (0..3)
+        .for_each(|step| _ = net.step(&[lower(&net, 1000 - step, |a| a.limits.bundle_bytes -= 1)]));
+    assert_eq!(of(&net, 0).all_rules().count(), 2);
+    (1..3).for_each(|step| _ = net.step(&[lower(&net, 1000 * step, |a| a.limits.fuel -= 1)]));
+    refused(&net, lower(&net, 3000, |a| a.limits.fuel -= 1), "changes of a chain's terms is 3");
+    refused(
+        &net,
+        upgrade(&net, 0, Rules { limits: of(&net, 0).limits, ..rules(1) }, 3000),
+        "terms is 3",
+    );
+    // The owner has not used up the registrar's places.
+    net.step(&[crate::terms::grant(&net, Some(9), |a| a.limits.fuel = 1)]);
 }
 
 #[test]
@@ -177,7 +193,6 @@ fn a_quota_that_another_chains_final_blocks_make_room_for_is_not_rejected_for_go
     assert!(was_foreseen);
 }
 
-/// New limits begin just beyond the window, and so move with the final tip.
 #[test]
 fn a_limit_that_only_a_later_module_fits_is_not_rejected_for_good() {
     let mut net = Net::new(4, 1);
@@ -187,7 +202,7 @@ fn a_limit_that_only_a_later_module_fits_is_not_rejected_for_good() {
     let at = large.windows(5).position(|bytes| bytes == [5, 3, 1, 0, 1]).unwrap();
     large[at + 4] = 2;
     net.step(&[upgrade(&net, 0, Rules { module: large.into(), ..rules(0) }, 1)]);
-    net.step(&[upgrade(&net, 0, rules(2), WINDOW + 2)]);
+    net.step(&[upgrade(&net, 0, rules(2), 2)]);
     let [lower, too_low] = [1 << 16, 1].map(|to| allow(&net, 0, |a| a.limits.memory_bytes = to));
     refused(&net, lower.clone(), "initial memory");
     assert!(!crate::blocks_may_lift(&net, &too_low));
@@ -240,7 +255,7 @@ fn the_largest_module_is_kept_once_and_survives_a_snapshot_in_mid_upload() {
     assert!(snapshot.len() < bytes + 100_000, "{}", snapshot.len());
     for state in [net.state.clone(), decode(&snapshot).unwrap()] {
         let [a, b] = [0, 1].map(|i| state.chain(&chain(i)).unwrap().rules_at(1).clone());
-        assert!(a.rules == large && a.hash == large.hash());
+        assert!(a.rules == large && a.hash == usual_hash(&large));
         assert_eq!(a.rules.module.as_ptr(), b.rules.module.as_ptr());
     }
     let too_large = Part::split(&padded(1, bytes + 1)).next().unwrap();
@@ -257,7 +272,7 @@ fn parts_must_be_whole_in_order_and_what_they_claim() {
     refused(&net, part(&net, 0, short), "65536 bytes");
     let adopt = |net: &Net| {
         let (chain, sequence) = (chain(0), of(net, 0).sequence);
-        let (module, limits, from_number) = (named.module_hash(), named.limits, 1);
+        let (module, limits, from_number) = (named.module_hash(), named.limits.into(), Some(1));
         let chain_update =
             ChainUpdate::UpgradeToStored { chain, sequence, module, limits, from_number };
         net.chain_update(&net.producer, chain_update)
@@ -268,7 +283,7 @@ fn parts_must_be_whole_in_order_and_what_they_claim() {
     }
     let owed = of(&net, 0).chain_update_debt(net.state.time_ms());
     assert!(matches!(net.step(&[adopt(&net)]).events[..], [Event::ChainUpdateFailed { .. }]));
-    assert_eq!(of(&net, 0).rules_at(1).hash, rules(0).hash());
+    assert_eq!(of(&net, 0).rules_at(1).hash, usual_hash(&rules(0)));
     assert!(of(&net, 0).chain_update_debt(net.state.time_ms()) > owed + 100_000, "it is paid for");
 }
 
@@ -293,7 +308,7 @@ fn small_upgrades_do_not_keep_a_large_module_out() {
         pool.add(&net.state, 0, upgrade(&net, 1, rules(variant), 1));
         lead(&mut net, &mut pool);
     }
-    assert_eq!((of(&net, 0).rules_at(1).hash, of(&net, 1).sequence), (large.hash(), 7));
+    assert_eq!((of(&net, 0).rules_at(1).hash, of(&net, 1).sequence), (usual_hash(&large), 7));
 }
 
 #[test]
@@ -386,8 +401,8 @@ fn naming_the_present_rules_again_is_not_charged_as_a_module() {
             chain: chain(0),
             sequence,
             module,
-            limits,
-            from_number: 1,
+            limits: limits.into(),
+            from_number: Some(1),
         };
         net.step(&[net.chain_update(&net.producer, again)]);
         assert_eq!(debt(&net) > before + 50_000, is_charged, "{less_fuel}");
@@ -404,8 +419,9 @@ fn cutting_a_quota_neither_blocks_the_owner_nor_lets_it_spend_more() {
         net.step(&[large]);
         let (mut allowance, sequence) = (of(&net, 0).allowance(), of(&net, 0).sequence);
         allowance.module_quota = 1 << 10;
+        let changes = AllowanceChanges::between(of(&net, 0).allowance(), allowance);
         let lower =
-            ChainUpdate::LowerAllowance { chain: chain(0), sequence, allowance, from_number: None };
+            ChainUpdate::LowerAllowance { chain: chain(0), sequence, changes, from_number: None };
         net.step(&[match by_owner {
             true => net.chain_update(&net.producer, lower),
             false => allow(&net, 0, |a| *a = allowance),

@@ -36,6 +36,6 @@ impl Scheduler {
 
 /// In microseconds a second.
 fn rate(chain: &Chain) -> u64 {
-    let block_ms = u64::from(chain.allowance().mean_cpu_ms()) + RunTime::USUAL_START_MS;
+    let block_ms = u64::from(chain.reserved().mean_cpu_ms()) + RunTime::USUAL_START_MS;
     block_ms * 1_000_000 / u64::from(chain.interval_ms.max(1))
 }

@@ -167,8 +167,7 @@ impl Ledger {
 
     fn chain_update(&mut self, chain_update: &ChainUpdate) {
         let producers = match chain_update {
-            ChainUpdate::Register(chain)
-            | ChainUpdate::RegisterUntil { registration: chain, .. } => {
+            ChainUpdate::RegisterUntil { registration: chain, .. } => {
                 self.finals.entry(chain.name.clone()).or_insert(chain.origin());
                 &chain.producers
             }

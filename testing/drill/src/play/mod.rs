@@ -75,7 +75,7 @@ pub(crate) struct Stage {
     pub rounds_per_ms: u32,
     pub sent: Arc<Mutex<BTreeMap<BlockId, Sent>>>,
     /// The rules that this host's owners have upgraded to, or tried to.
-    pub upgrades: Arc<Mutex<Vec<lattice_protocol::Rules>>>,
+    pub upgrades: Arc<Mutex<Vec<lattice_protocol::TimedRules>>>,
     pub next: OnceLock<Arc<Stage>>,
 }
 

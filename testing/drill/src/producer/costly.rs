@@ -4,7 +4,7 @@ use super::Producer;
 use crate::{plan::Turn, play::blocking};
 use futures::future::join_all;
 use lattice_client::Basis;
-use lattice_protocol::{ChainUpdate, SignedChainUpdate};
+use lattice_protocol::{ChainUpdate, SignedChainUpdate, TimedRules};
 use std::time::Duration;
 
 /// Blocks in one turn. They are more than a validator has workers, and than a chain's rate allows.
@@ -33,11 +33,12 @@ impl Producer {
         let state = || net.ledger.lock().state().clone();
         let turns = state().chain(&name).map(|chain| (chain.sequence, chain.registrar_sequence));
         let Some((sequence, registrars)) = turns else { return };
-        self.rules = rules.hash();
-        self.stage.upgrades.lock().push(rules.clone());
+        let timed =
+            TimedRules { rules: rules.clone(), cpu_ms: self.registration().reservation.cpu_ms };
+        self.rules = timed.hash();
+        self.stage.upgrades.lock().push(timed);
         let from_number = self.tip().number + 1;
-        let chain_update =
-            ChainUpdate::Upgrade { chain: name.clone(), sequence, rules, from_number };
+        let chain_update = ChainUpdate::upgrade(name.clone(), sequence, rules, Some(from_number));
         // If the chain update is refused, the blocks are too, and the next turn tries again.
         let signed = SignedChainUpdate::new(&net.validator_set, &self.toy().key, chain_update);
         let _ = self.client.chain_update(&signed, Basis::new(sequence + registrars)).await;

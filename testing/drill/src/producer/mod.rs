@@ -33,7 +33,7 @@ struct Producer {
 
 /// Produces one chain's blocks. An honest producer returns once all of them are final.
 pub async fn run(stage: Arc<Stage>, index: usize) {
-    let rules = stage.net.registrations[index].rules.hash();
+    let rules = stage.net.registrations[index].terms().hash();
     let producer = Producer { client: connect(&stage, index), stage, index, rules };
     if let Some(url) = producer.stage.net.gateways.urls.get(&index).cloned() {
         posting::run(producer, url).await;

@@ -56,16 +56,11 @@ pub fn real_chain_updates(world: &World, rng: &mut ChaCha8Rng) -> Vec<ChainUpdat
     let (owner, model) = (SigningKey::new(&world.registrar).public(), &world.producers[0].chain);
     let name = format!("spare-{}", rng.random_range(0..4)).parse().expect("a good name");
     let mut chain_updates =
-        vec![ChainUpdate::Register(Registration::new(name, owner, model.rules.clone()))];
+        vec![lattice_relay::testing::register(Registration::new(name, owner, model.rules.clone()))];
     let Some(state) = world.handle(2).map(|handle| handle.state()) else { return chain_updates };
     if let Some(own) = state.chains().filter(|chain| chain.owner == owner).choose(rng) {
         let (chain, sequence, rules) = (own.name.clone(), own.sequence, model.rules.clone());
-        chain_updates.push(ChainUpdate::Upgrade {
-            chain: chain.clone(),
-            sequence,
-            rules,
-            from_number: 20,
-        });
+        chain_updates.push(ChainUpdate::upgrade(chain.clone(), sequence, rules, Some(20)));
         chain_updates.push(ChainUpdate::SetProducers {
             chain,
             sequence,

@@ -9,8 +9,8 @@ mod lapses;
 use crate::play::{add_chains, add_hostile_chains, load, network, setting, state, with_liars};
 use lattice_adversary::Behaviour::{BackInvalid, NoShow};
 use lattice_protocol::{
-    Allowance, ChainUpdate, Entry, KeySigned, Limits, MAX_CPU_MS, Params, Reservation, Serial,
-    Signed, SigningKey, Tip, ValidatorIndex, Verdict, Votes,
+    Allowance, AllowanceChanges, ChainUpdate, Entry, KeySigned, Limits, MAX_CPU_MS, Params,
+    Reservation, Serial, Signed, SigningKey, Tip, ValidatorIndex, Verdict, Votes,
 };
 use lattice_sim::{Flaw, PROMISED_WAIT_MS, Truth, World, simulate};
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -58,12 +58,17 @@ async fn allow_all(world: &mut World, chains: Range<usize>, limits: Limits, cpu_
         let limits = Limits { fuel, memory_bytes, ..old.limits };
         let reservation = cpu_ms.map_or(old.reservation, Reservation::full);
         let (new, from_number) = (Allowance { limits, reservation, ..old }, Some(1));
-        let update =
-            ChainUpdate::SetAllowance { chain: name, sequence: 0, allowance: new, from_number };
+        let update = ChainUpdate::SetAllowance {
+            chain: name,
+            sequence: 0,
+            changes: AllowanceChanges::between(old, new),
+            from_number,
+        };
         let signed =
             KeySigned::new(world.validator_set(), &SigningKey::new(&world.registrar), update);
         world.handle(world.checker().honest()[0]).unwrap().submit_chain_update(signed).unwrap();
         world.producers[chain].chain.rules.limits = limits;
+        world.producers[chain].chain.reservation = reservation;
         granted.push((chain, new));
     }
     let has_all =
@@ -76,8 +81,12 @@ async fn allow_all(world: &mut World, chains: Range<usize>, limits: Limits, cpu_
 async fn lengthen_interval(world: &mut World, chain: usize, interval_ms: u32) {
     let new = Allowance { interval_ms, ..allowance(world, chain) };
     let (producer, name) = (&world.producers[chain], world.producers[chain].chain.name.clone());
-    let update =
-        ChainUpdate::LowerAllowance { chain: name, sequence: 0, allowance: new, from_number: None };
+    let update = ChainUpdate::LowerAllowance {
+        chain: name,
+        sequence: 0,
+        changes: AllowanceChanges::between(allowance(world, chain), new),
+        from_number: None,
+    };
     world.handle(0).unwrap().submit_chain_update(producer.sign(update)).unwrap();
     world.expect("it is lowered", 20_000, |world| allowance(world, chain) == new).await;
     world.run_for(1000).await;

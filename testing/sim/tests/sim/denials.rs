@@ -30,7 +30,8 @@ async fn lasting_status(world: &mut World, server: &Server, path: &str) -> u16 {
 async fn register(world: &mut World, name: &str) {
     let (key, name) = (SigningKey::new(&world.registrar), name.parse::<ChainName>().unwrap());
     let rules = world.producers[0].chain.rules.clone();
-    let update = ChainUpdate::Register(Registration::new(name.clone(), key.public(), rules));
+    let update =
+        lattice_relay::testing::register(Registration::new(name.clone(), key.public(), rules));
     let handle = world.handle(1).unwrap();
     handle
         .submit_chain_update(SignedChainUpdate::new(world.validator_set(), &key, update))

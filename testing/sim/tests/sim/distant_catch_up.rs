@@ -33,7 +33,7 @@ async fn upload_a_module(world: &mut World, bytes: usize) {
     let uploads = (0..).zip(Part::split(&rules)).map(upload);
     let handle = world.handle(0).unwrap();
     for (done, update) in
-        (0..).zip([ChainUpdate::Register(registration)].into_iter().chain(uploads))
+        (0..).zip([lattice_relay::testing::register(registration)].into_iter().chain(uploads))
     {
         let update = SignedChainUpdate::new(world.validator_set(), &key, update);
         handle.submit_chain_update(update).unwrap();

@@ -27,9 +27,10 @@ fn setup(hostile_chains: usize, bundle_bytes: u32, behaviours: &[Behaviour]) -> 
 async fn plant(world: &mut World, chain: usize, blocks: usize) {
     let mut producer = world.producers[chain].clone();
     let rules = costly::recursing(0, producer.chain.rules.limits);
-    let (name, hash) = (producer.chain.name.clone(), rules.hash());
+    let (name, hash) =
+        (producer.chain.name.clone(), rules.terms(producer.chain.reservation.cpu_ms).hash());
     producer.chain.rules = rules.clone();
-    let upgrade = ChainUpdate::Upgrade { chain: name.clone(), sequence: 0, rules, from_number: 1 };
+    let upgrade = ChainUpdate::upgrade(name.clone(), 0, rules, Some(1));
     world.handle(0).unwrap().submit_chain_update(producer.sign(upgrade)).unwrap();
     let is_upgraded = |world: &World| {
         let state = |one| world.handle(one).unwrap().state();

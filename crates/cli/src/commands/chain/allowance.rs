@@ -1,12 +1,37 @@
 //! The registrar's hold on a running chain.
 
-use super::{LimitArgs, carry::carry_out, reservation::ReservationArgs, show};
+use super::{LimitArgs, Preview, carry::carry_out, show};
 use crate::{network::Network, secrets};
 use anyhow::ensure;
-use lattice_protocol::{Allowance, ChainInfo, ChainName, ChainUpdate, Limits, SigningKey, window};
-use std::path::PathBuf;
+use lattice_protocol::{AllowanceChanges, ChainName, ChainUpdate, Mean, SigningKey};
+use std::{num::ParseIntError, path::PathBuf};
 
-/// Change what a chain may use. The registrar can raise or lower it, and the owner only lower it
+/// What a chain reserves of the validators: one mean block in each interval.
+#[derive(clap::Args)]
+pub struct ReservationArgs {
+    /// The most time that one block may take, up to 4000 [default: as it is now. For a new chain it follows the fuel, from 800 at the default, and is less if the chain is fast]
+    #[arg(long, value_name = "MS")]
+    cpu_ms: Option<u32>,
+    /// The time that its mean block declares, or `most` [default: as it is now, or the most]
+    #[arg(long, value_name = "MS", value_parser = mean)]
+    mean_cpu_ms: Option<Mean>,
+    /// The bundle of its mean block, or `most` [default: as it is now. For a new chain it is the most, unless the chain is fast]
+    #[arg(long, value_name = "BYTES", value_parser = mean)]
+    mean_bundle_bytes: Option<Mean>,
+}
+
+fn mean(text: &str) -> Result<Mean, ParseIntError> {
+    if text == "most" { Ok(Mean::Most) } else { text.parse().map(Mean::Stated) }
+}
+
+impl ReservationArgs {
+    pub fn changes(&self) -> AllowanceChanges {
+        let Self { cpu_ms, mean_cpu_ms, mean_bundle_bytes } = *self;
+        AllowanceChanges { cpu_ms, mean_cpu_ms, mean_bundle_bytes, ..Default::default() }
+    }
+}
+
+/// Change what a chain may use, and nothing that is not named. The registrar can raise or lower it, and the owner only lower it
 #[derive(clap::Args)]
 pub struct SetLimits {
     #[command(flatten)]
@@ -28,95 +53,47 @@ pub struct SetLimits {
     /// Room for all its modules together
     #[arg(long, value_name = "BYTES")]
     module_quota: Option<u32>,
-    /// The first block under new limits on fuel, memory or bundles. Blocks from there on that are
-    /// made already must be made again [default: the first that cannot be saved yet. Queued
-    /// blocks keep their limits]
-    #[arg(long, value_name = "NUMBER")]
+    /// The first block under new limits on fuel, memory, bundles or time. Queued blocks from there on
+    /// are dropped [default: the next that the producer signs. Queued blocks keep their limits]
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
     from: Option<u64>,
+    #[command(flatten)]
+    preview: Preview,
 }
 
 impl SetLimits {
     pub fn run(self) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
+        let Self { name: chain, interval_ms, burst, module_quota, from: from_number, .. } = self;
+        let limits = self.limits.changes();
+        let changes = AllowanceChanges {
+            limits,
+            interval_ms,
+            burst,
+            module_quota,
+            ..self.reservation.changes()
+        };
+        ensure!(
+            changes.names_terms() || from_number.is_none(),
+            "--from needs --fuel, --memory, --bundle-bytes or --cpu-ms; all else changes at once"
+        );
         self.network.run(async |client, output| {
-            let now = client.certain_chain(&self.name).await?;
-            let mut allowance = Allowance {
-                reservation: self.reservation.or(now.allowance.reservation),
-                limits: self.limits.or(now.allowance.limits),
-                interval_ms: self.interval_ms.unwrap_or(now.interval_ms),
-                burst: self.burst.unwrap_or(now.burst),
-                module_quota: self.module_quota.unwrap_or(now.allowance.module_quota),
-            };
-            let (chain, from_number) = (self.name, self.from);
-            let is_registrar = key.public() == client.validator_set().genesis().registrar;
-            if is_registrar {
-                allowance.reservation = self.reservation.granted(
-                    client.validator_set(),
-                    Some(now.allowance),
-                    allowance,
-                );
+            let now = client.certain_chain(&chain).await?;
+            let first = now.rules_at(from_number.unwrap_or(now.included.number + 1)).terms();
+            if (changes.names_terms() || self.preview.dry_run)
+                && !self.preview.announce(changes.applied_to_terms(first), output)?
+            {
+                return Ok(());
             }
-            if from_number > Some(now.finalized.number + window(now.interval_ms) + 1) {
-                self.reservation.keep_mean_bundle(now.allowance, &mut allowance);
-            }
-            let chain_update = if is_registrar {
+            let chain_update = if key.public() == client.validator_set().genesis().registrar {
                 let sequence = now.registrar_sequence;
-                ChainUpdate::SetAllowance { chain, sequence, allowance, from_number }
+                ChainUpdate::SetAllowance { chain, sequence, changes, from_number }
             } else {
-                ChainUpdate::LowerAllowance {
-                    chain,
-                    sequence: now.sequence,
-                    allowance,
-                    from_number,
-                }
+                ChainUpdate::LowerAllowance { chain, sequence: now.sequence, changes, from_number }
             };
-            let chain = carry_out(client, &key, chain_update, now.chain_updates()).await?;
-            let starts = chain.schedule.iter().map(|rules| rules.from_number);
-            let first = from_number.unwrap_or_else(|| usual_start(&now, &chain));
-            // The relay chain raises only a limit that was at the old allowance. It also leaves alone
-            // a waiting cut to the same limit, unless the order names a block.
-            for number in [first].into_iter().chain(starts.filter(|&start| start > first)) {
-                let limits = chain.rules_at(number).limits;
-                let asked = self.limits.or(limits);
-                ensure!(
-                    limits.fuel <= asked.fuel
-                        && limits.memory_bytes <= asked.memory_bytes
-                        && limits.bundle_bytes <= asked.bundle_bytes,
-                    "the allowance is in force, but an earlier order lets block {number} keep a \
-                     higher limit. To cut it there too, repeat this with --from {number}, which \
-                     drops the queued blocks from there on"
-                );
-                ensure!(
-                    asked == limits,
-                    "the allowance is in force, but block {number} keeps a lower limit. Its \
-                     owner may have chosen that, and then nothing need be done. Or it is left \
-                     from an earlier allowance. To lift it, the registrar sets the allowance \
-                     to that limit and raises it again, both with --from {number}"
-                );
-            }
-            show(&chain, output)
+            show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)
         })
     }
-}
-
-/// The first block that an order without `--from` has reached, at least. A chain that was once faster
-/// keeps its longer window, which the terms show only by where rules start.
-fn usual_start(before: &ChainInfo, after: &ChainInfo) -> u64 {
-    let least = after.finalized.number + window(before.interval_ms.min(after.interval_ms)) + 1;
-    let starts = after.schedule.iter().map(|rules| rules.from_number);
-    let is_new = |start: &u64| before.schedule.iter().all(|old| old.from_number != *start);
-    // If an earlier order has made that start, the queue is spared from there on.
-    let spares = |start: &u64| after.outgoing.iter().any(|it| it.rules.from_number == *start);
-    let earlier = starts.clone().filter(|start| *start >= least).find(spares);
-    // Version 2 spares nothing from a cut. But no block that a cut reaches keeps more.
-    let each = |it: Limits| [it.fuel, it.memory_bytes, it.bundle_bytes.into()];
-    let (old, new) = (each(before.allowance.limits), each(after.allowance.limits));
-    let is_cut = |start: &u64| {
-        let kept = each(after.rules_at(*start).limits);
-        (0..kept.len()).all(|at| new[at] == old[at] || kept[at] <= new[at])
-    };
-    let shown = starts.clone().filter(is_new).max().or(earlier);
-    shown.max(starts.clone().find(is_cut)).unwrap_or(0).max(least)
 }
 
 #[derive(clap::Args)]

@@ -1,17 +1,17 @@
 //! The chain updates that change the set of chains. Each waits until it has taken effect.
 
 use super::{
-    LimitArgs,
+    LimitArgs, Preview,
+    allowance::ReservationArgs,
     carry::{carry_out, is_registered, upgrade},
-    reservation::ReservationArgs,
     show,
 };
 use crate::{network::Network, secrets};
 use anyhow::{Context, bail, ensure};
 use lattice_client::Code;
 use lattice_protocol::{
-    ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration, Reservation,
-    SigningKey,
+    Allowance, ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration,
+    Reservation, SigningKey,
 };
 use std::path::PathBuf;
 
@@ -75,8 +75,14 @@ impl Register {
                 module_quota: quota,
                 first_head: self.first_head.unwrap_or(Head::ZERO),
             };
-            registration.reservation =
-                self.reservation.granted(client.validator_set(), None, registration.allowance());
+            let (thresholds, asked) =
+                (client.validator_set().thresholds(), registration.allowance());
+            let reservation = lattice_relay::usual_reservation(thresholds, params.machines, asked);
+            registration.reservation = self
+                .reservation
+                .changes()
+                .applied_to(Allowance { reservation, ..asked })
+                .reservation;
             if bytes > PART_BYTES {
                 registration.rules.module.clear();
             }
@@ -85,12 +91,14 @@ impl Register {
                 Ok(chain) if bytes > PART_BYTES && is_registered(&registration, &chain) => chain,
                 Ok(_) => bail!("a chain named {} is registered already", self.name),
                 Err(error) if error.code() == Some(Code::UnknownChain) => {
-                    carry_out(client, &key, ChainUpdate::Register(registration), 0).await?
+                    // It is given its last height when it is sent.
+                    let order = ChainUpdate::RegisterUntil { registration, last_height: 0 };
+                    carry_out(client, &key, order, 0).await?
                 }
                 Err(error) => return Err(error.into()),
             };
             if bytes > PART_BYTES {
-                chain = upgrade(client, &key, chain, rules, Some(1))
+                chain = upgrade(client, &key, chain, (rules, Default::default()), Some(1))
                     .await
                     .context("the chain is registered, and its module was to follow")?;
             }
@@ -126,7 +134,7 @@ impl Producers {
     }
 }
 
-/// Give a chain new rules, from a definite block on
+/// Give a chain new rules
 #[derive(clap::Args)]
 pub struct Upgrade {
     #[command(flatten)]
@@ -137,12 +145,14 @@ pub struct Upgrade {
     /// The owner's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The first block under the new rules. Queued blocks from there on are dropped [default: the
-    /// next that the producer signs. Queued blocks keep their rules]
+    /// The first block under the new rules. Queued blocks from there on are dropped. Only this shuts the
+    /// old module out [default: the producer chooses when to switch. Queued blocks keep their rules]
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
     from: Option<u64>,
     #[command(flatten)]
     limits: LimitArgs,
+    #[command(flatten)]
+    preview: Preview,
 }
 
 impl Upgrade {
@@ -153,7 +163,11 @@ impl Upgrade {
             // The last rules have the newest limits, which may not have started yet.
             let usual = now.rules_at(u64::MAX).limits.capped(now.allowance.limits);
             let rules = self.limits.rules(&self.rules, usual)?;
-            show(&upgrade(client, &key, now, rules, self.from).await?, output)
+            if !self.preview.announce(rules.terms(now.allowance.reservation.cpu_ms), output)? {
+                return Ok(());
+            }
+            let new = (rules, self.limits.changes());
+            show(&upgrade(client, &key, now, new, self.from).await?, output)
         })
     }
 }

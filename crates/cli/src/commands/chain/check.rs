@@ -3,11 +3,11 @@ use crate::{network, output::Output};
 use anyhow::ensure;
 use lattice_client::{Preparation, Ran, RunError, Runner};
 use lattice_mail::{Envelope, Flaw, Opened};
-use lattice_protocol::{Head, Limits, PartCount};
+use lattice_protocol::{Head, Limits, PartCount, Reservation, Terms};
 use serde_json::json;
 use std::{path::PathBuf, time::UNIX_EPOCH};
 
-/// Run rules on a bundle as a validator would, here. Print the new head, the fuel and the time, or why not
+/// Run rules on a bundle as a validator would, here. Print the new head, the fuel, the time and the rules' hashes, or why not
 #[derive(clap::Args)]
 pub struct Args {
     /// A .wasm or .wat file
@@ -22,6 +22,9 @@ pub struct Args {
     parts: PartCount,
     #[command(flatten)]
     limits: LimitArgs,
+    /// The chain's time for a block, which the hash of its rules covers [default: it follows the fuel]
+    #[arg(long, value_name = "MS")]
+    cpu_ms: Option<u32>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -32,14 +35,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A file that cannot be read, or a run that fails here, is no verdict.
     let (module, bundle) = (network::read(&args.rules)?, network::read(&args.bundle)?);
     match check(&args, &module, bundle) {
-        Ok((Ran { head, fuel }, limit, cpu_ms)) => {
+        Ok((Ran { head, fuel }, terms, cpu_ms)) => {
+            let (limit, rules, module) = (terms.limits.fuel, terms.hash(), terms.module);
             let time = cpu_ms
                 .map_or("unknown, since the rules do not run as compiled code here".into(), |ms| {
                     format!("{ms} ms")
                 });
             output.print(
-                &json!({"valid": true, "head": head, "fuel": fuel, "cpu_ms": cpu_ms}),
-                format_args!("head  {head}\nfuel  {fuel} of {limit}\ntime  {time}"),
+                &json!({"valid": true, "head": head, "fuel": fuel, "cpu_ms": cpu_ms, "rules": rules, "module": module}),
+                format_args!("head  {head}\nfuel  {fuel} of {limit}\ntime  {time}\nrules {rules}, of the module {module}"),
             )
         }
         Err(error) => {
@@ -51,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u64, Option<u64>)> {
+fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, Terms, Option<u64>)> {
     let rules = args.limits.admitted(&args.rules, module, Limits::default())?;
     let limit = rules.limits.bundle_bytes;
     let uses_mail = Runner::uses_mail(&rules);
@@ -78,5 +82,6 @@ fn check(args: &Args, module: &[u8], bundle: Vec<u8>) -> anyhow::Result<(Ran, u6
         runner.run_opened(&rules, parent, &block.with_all(&runner, Vec::new())?.opened)?
     };
     let is_compiled = runner.has_run_compiled();
-    Ok((ran, rules.limits.fuel, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
+    let terms = rules.terms(args.cpu_ms.unwrap_or(Reservation::usual(rules.limits).cpu_ms));
+    Ok((ran, terms, is_compiled.then_some(took.as_micros().div_ceil(1000) as u64)))
 }

@@ -3,7 +3,6 @@ mod carry;
 mod chain_updates;
 mod check;
 mod new;
-mod reservation;
 mod sending;
 
 use crate::{
@@ -12,7 +11,7 @@ use crate::{
 };
 use anyhow::Context;
 use lattice_client::wire::{ChainInfo, UploadInfo};
-use lattice_protocol::{ChainName, Limits, Rules};
+use lattice_protocol::{ChainName, LimitChanges, Limits, Rules, RulesInfo, Terms};
 use std::{fmt::Write, path::Path};
 
 /// Start a chain's project, try its rules, register it, change its producers or limits, upgrade, suspend or show it
@@ -68,15 +67,14 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
         writeln!(text, "  producer  {producer}")?;
     }
     for rules in &chain.schedule {
-        // When the rules of the next block began is not kept.
-        let when =
-            if rules.from_number > chain.finalized.number + 1 { "from" } else { "in force at" };
-        writeln!(text, "  rules     {} {when} #{}", rules.hash, rules.from_number)?;
-        writeln!(text, "            {}", in_words(rules.limits))?;
+        writeln!(text, "  rules     {} {}", rules.hash, span(chain, rules))?;
+        writeln!(text, "            module {}", rules.module)?;
+        writeln!(text, "            {}, {} ms", in_words(rules.limits), rules.cpu_ms)?;
     }
     writeln!(text, "  allowed   {}", in_words(chain.allowance.limits))?;
     let allowance = &chain.allowance;
-    let (mean_ms, mean_bytes) = (allowance.mean_cpu_ms(), allowance.mean_bundle_bytes());
+    let (mean_ms, mean_bytes) =
+        (chain.reserved().mean_cpu_ms(), chain.reserved().mean_bundle_bytes());
     writeln!(text, "  time      up to {} ms a block", allowance.reservation.cpu_ms)?;
     writeln!(text, "  reserved  {mean_ms} ms and {mean_bytes} bytes in each interval")?;
     writeln!(text, "  modules   {} of {} bytes", chain.module_bytes, chain.allowance.module_quota)?;
@@ -86,6 +84,41 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
     writeln!(text, "  pace      a block in {} ms, {} in a burst", chain.interval_ms, chain.burst)?;
     write!(text, "  backers   {:?}", chain.backers)?;
     output.print(chain, text)
+}
+
+/// The blocks that may name these rules. When those in force began is not kept.
+fn span(chain: &ChainInfo, rules: &RulesInfo) -> String {
+    let (from, is_oldest) = (rules.from_number, chain.schedule.first() == Some(rules));
+    let start = if is_oldest { "in force at" } else { "from" };
+    match rules.last_number {
+        Some(last) => format!("{start} #{from}, up to #{last} at most"),
+        None if is_oldest && chain.schedule.len() > 1 => {
+            format!("{start} #{from}, until the producer switches; only --from shuts them out")
+        }
+        None => format!("{start} #{from}"),
+    }
+}
+
+/// Whether an order is sent, once the hash of the terms that it brings is known.
+#[derive(clap::Args)]
+struct Preview {
+    /// Only print the hash that blocks will name, so that a producer can learn it beforehand
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl Preview {
+    /// Gives whether to go on.
+    fn announce(&self, terms: Terms, output: Output) -> anyhow::Result<bool> {
+        let (hash, module) = (terms.hash(), terms.module);
+        if self.dry_run {
+            let json = serde_json::json!({"rules": hash, "module": module});
+            output.print(&json, format_args!("rules   {hash}\nmodule  {module}"))?;
+        } else if !output.json {
+            eprintln!("blocks will name the rules {hash}, whose module is {module}");
+        }
+        Ok(!self.dry_run)
+    }
 }
 
 fn in_words(Limits { fuel, memory_bytes, bundle_bytes }: Limits) -> String {
@@ -107,12 +140,8 @@ struct LimitArgs {
 }
 
 impl LimitArgs {
-    fn or(&self, usual: Limits) -> Limits {
-        Limits {
-            fuel: self.fuel.unwrap_or(usual.fuel),
-            memory_bytes: self.memory.unwrap_or(usual.memory_bytes),
-            bundle_bytes: self.bundle_bytes.unwrap_or(usual.bundle_bytes),
-        }
+    fn changes(&self) -> LimitChanges {
+        LimitChanges { fuel: self.fuel, memory_bytes: self.memory, bundle_bytes: self.bundle_bytes }
     }
 
     /// Reads a `.wasm` or `.wat` file, and refuses it for the reasons that the network would.
@@ -122,7 +151,7 @@ impl LimitArgs {
 
     /// The rules in `file`, which was read from `path`.
     fn admitted(&self, path: &Path, file: &[u8], usual: Limits) -> anyhow::Result<Rules> {
-        let limits = self.or(usual);
+        let limits = self.changes().applied_to(usual);
         let Limits { fuel, memory_bytes, .. } = limits;
         let admit = || {
             let module = lattice_executor::to_binary(&lattice_files::wasm_or_text(file)?)?;

@@ -72,7 +72,7 @@ impl<'a> Sending<'a> {
             return Ok(());
         };
         let height = STEP_HEIGHTS * self.client.change(None, |it| it.height / STEP_HEIGHTS).await?;
-        if !matches!(self.order, ChainUpdate::RegisterUntil { last_height, .. } if last_height >= height)
+        if !matches!(self.order, ChainUpdate::RegisterUntil { last_height, .. } if last_height >= height.max(1))
         {
             self.order =
                 ChainUpdate::RegisterUntil { registration, last_height: height + LIFE_HEIGHTS };
@@ -94,15 +94,14 @@ impl<'a> Sending<'a> {
     }
 
     async fn call_off(&mut self, rejection: Error) -> anyhow::Result<()> {
-        let until = match self.order {
-            ChainUpdate::RegisterUntil { .. } => return Ok(()),
-            ChainUpdate::Register(_) => Some("another registration has taken its name"),
-            _ => self.rejection.as_ref().map(|_| "the same key has changed this chain again"),
-        };
-        if let Some(until) = until {
-            return Err(anyhow!(self.rejection.take().unwrap_or(rejection)).context(format!(
-                "the order does not fit now, but it was sent, and can take effect until {until}"
-            )));
+        if self.order.registration().is_some() {
+            return Ok(());
+        }
+        if let Some(first) = self.rejection.take() {
+            return Err(anyhow!(first).context(
+                "the order does not fit now, but it was sent, and can take effect until the same key \
+                 has changed this chain again",
+            ));
         }
         let Ok(now) = self.client.certain_chain(self.order.chain()).await else { return Ok(()) };
         // Only an order with this sequence number could change what these repeat.

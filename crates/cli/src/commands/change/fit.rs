@@ -3,8 +3,8 @@
 use anyhow::Context;
 use lattice_client::{Client, wire::ChainInfo};
 use lattice_protocol::{
-    BlockId, CARRIED_EPOCH, Head, InheritedChain, Limits, Opening, Rules, Succession, ValidatorSet,
-    frozen,
+    BlockId, CARRIED_EPOCH, Head, InheritedChain, Opening, Rules, RulesInfo, Succession,
+    ValidatorSet, frozen,
 };
 use lattice_relay::State;
 
@@ -26,16 +26,16 @@ pub async fn check(old: &Client, charter: &ValidatorSet) -> anyhow::Result<()> {
 
 /// A chain with its allowance, and with no block or module.
 fn bare(chain: ChainInfo) -> InheritedChain {
-    let ChainInfo { name, owner, mut allowance, module_bytes, schedule, outgoing, .. } = chain;
+    // A chain whose limits were cut holds room for one block under the old ones.
+    let reserved = chain.reserved();
+    let mut allowance = reserved.covering(chain.schedule.iter().map(RulesInfo::terms));
+    allowance.reservation.mean_cpu_ms = Some(reserved.mean_cpu_ms());
+    allowance.reservation.mean_bundle_bytes = Some(reserved.mean_bundle_bytes());
+    let ChainInfo { name, owner, module_bytes, .. } = chain;
     // A chain whose quota was cut still holds the modules that it had.
     allowance.module_quota =
         allowance.module_quota.max(module_bytes.try_into().unwrap_or(u32::MAX));
-    // And one whose bundles were cut holds room for those that its next blocks may still have.
-    let sizes = schedule.iter().chain(outgoing.iter().map(|it| &it.rules));
-    let bundle_bytes =
-        sizes.map(|it| it.limits.bundle_bytes).max().unwrap_or(allowance.limits.bundle_bytes);
-    let rules =
-        Rules { module: Default::default(), limits: Limits { bundle_bytes, ..allowance.limits } };
+    let rules = Rules { module: Default::default(), limits: allowance.limits };
     InheritedChain {
         tip: frozen::Tip { number: 0, id: BlockId::ZERO, head: Head::ZERO },
         name,

@@ -5,7 +5,7 @@ use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
 use lattice_client::{Client, Cursor, Error, Preparation, Prepared, Runner, wire::ChainInfo};
 use lattice_mail::{Flaw, Mailbox, Offer, Pile};
-use lattice_protocol::{LEAST_MAIL_LIMITS, Limits, PartCount};
+use lattice_protocol::{LEAST_MAIL_LIMITS, Limits, PartCount, RulesInfo};
 use std::ops::RangeInclusive;
 
 const SENDERS_AT_ONCE: usize = 16;
@@ -14,7 +14,7 @@ const SENDERS_AT_ONCE: usize = 16;
 pub async fn prepare(
     client: &Client,
     args: &Args,
-    info: &ChainInfo,
+    (info, terms): (&ChainInfo, RulesInfo),
     body: &[u8],
 ) -> anyhow::Result<Option<Prepared>> {
     let parent = info.included;
@@ -29,20 +29,19 @@ pub async fn prepare(
         }
     };
     let (rules, mailbox) =
-        tokio::try_join!(client.rules(&info.name, parent.number + 1, info.rules), mailbox)?;
+        tokio::try_join!(client.rules(&info.name, parent.number + 1, terms.hash), mailbox)?;
     if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
         return Ok(None);
     }
     let Limits { fuel, bundle_bytes, .. } = LEAST_MAIL_LIMITS;
     ensure!(
-        info.limits.allow_mail(),
+        terms.limits.allow_mail(),
         "a chain with mail needs limits of at least {bundle_bytes} bytes and {fuel} fuel"
     );
     ensure!(args.parts == PartCount::ONE, Flaw::Parts);
     let height = client.current_chain(&info.name).await?.height;
     let time_ms = client.relay_time(&info.name, height).await?;
-    let (epochs, cpu_ms) =
-        (client.validator_set().letter_epochs(time_ms), info.allowance.reservation.cpu_ms);
+    let (epochs, cpu_ms) = (client.validator_set().letter_epochs(time_ms), terms.cpu_ms);
     let mut senders = Vec::new();
     if let Some(wanted) = &args.senders {
         let all = client.certain_chains().await?.into_iter().filter_map(|(_, info)| info);
@@ -53,7 +52,7 @@ pub async fn prepare(
         Ok::<_, Error>((from.name.clone(), pile))
     });
     let piles = piles.buffer_unordered(SENDERS_AT_ONCE).try_collect().await?;
-    let offer = Offer::new(&piles, &mailbox, &epochs, (info.limits, cpu_ms), |_| false);
+    let offer = Offer::new(&piles, &mailbox, &epochs, (terms.limits, cpu_ms), |_| false);
     let (parent_head, body) = (parent.head, body.to_vec().into());
     let leeway = lattice_mail::Leeway { time: true, take: true };
     let block = Preparation { rules, parent_head, mailbox, time_ms, leeway, body, cpu_ms };

@@ -106,7 +106,7 @@ fn a_small_chain_update_goes_before_an_older_one_with_a_module() {
     let net = Net::new(4, 2);
     let rules = Rules { module: lattice_executor::toy::padded(0, 30_000).into(), ..rules(0) };
     let updates = [
-        ChainUpdate::Upgrade { chain: chain(0), sequence: 0, rules, from_number: 100 },
+        ChainUpdate::upgrade(chain(0), 0, rules, Some(100)),
         ChainUpdate::SetProducers {
             chain: chain(1),
             sequence: 0,

@@ -30,7 +30,7 @@ fn grind(world: &World, producer: &Producer, parent: Tip) -> Arc<Truth> {
             parent: parent.id,
             parent_head: parent.head,
             head: Head(toy::head(0, parent.head.0, &bundle)),
-            rules: producer.chain.rules.hash(),
+            rules: producer.chain.terms().hash(),
             bundle_bytes: USUAL_BUNDLE_BYTES,
             chunk_root: Digest(chunks.root()),
             cpu_ms: None,
