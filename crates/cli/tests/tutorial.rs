@@ -100,8 +100,14 @@ fn follow(steps: &[TutorialStep], folder: TempDir) {
     let path = format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
     bash.args(["-c", &script(steps)]).current_dir(&folder).stdin(Stdio::null()).process_group(0);
-    let mut shell =
-        Shell(bash.env_clear().env("PATH", path).env("OUT", out.path()).spawn().unwrap());
+    let mut shell = Shell(
+        bash.env_clear()
+            .env("PATH", path)
+            .env("OUT", out.path())
+            .env("HOME", out.path())
+            .spawn()
+            .unwrap(),
+    );
 
     for (n, TutorialStep { command, prints }) in steps.iter().enumerate() {
         let done = out.path().join(format!("{n}.done"));

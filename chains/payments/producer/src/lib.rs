@@ -61,6 +61,9 @@ pub enum Error {
     /// The block will never be final.
     #[error("the block was refused: {0}")]
     Refused(String),
+    /// The payment has been honoured, and this file records that.
+    #[error("this payment was accepted before; {} records that", .0.display())]
+    Accepted(std::path::PathBuf),
     /// No final block of the chain starts from the ledger's head.
     #[error(
         "this ledger is not the chain's, or the gateway is behind it: was the chain registered with its first head?"

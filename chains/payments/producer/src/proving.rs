@@ -24,7 +24,7 @@ pub struct Prove {
     connection: Connection,
 }
 
-/// Check a receipt offline, and print its payment
+/// Check a receipt offline, and print its payment. Each payment passes only once
 #[derive(clap::Args)]
 pub struct Verify {
     receipt: PathBuf,
@@ -43,6 +43,12 @@ pub struct Verify {
     /// Pass only a payment of this amount
     #[arg(long)]
     amount: Option<u64>,
+    /// The folder that records the payments that have passed [default: ~/.lattice-payments/accepted]
+    #[arg(long, value_name = "DIR", env = "PAYMENTS_ACCEPTED")]
+    accepted: Option<PathBuf>,
+    /// Neither read nor change that record. This does not show that the payment is new
+    #[arg(long)]
+    no_record: bool,
 }
 
 impl Prove {
@@ -72,6 +78,13 @@ impl Verify {
             && self.to.is_none_or(|it| it == *to)
             && self.amount.is_none_or(|it| it == *amount);
         ensure!(is_meant, "the receipt is of another payment: {}", report.0);
+        if !self.no_record {
+            // In the working directory, a receipt would pass again from any other.
+            let home = || Some(std::env::home_dir()?.join(".lattice-payments/accepted"));
+            let folder = self.accepted.or_else(home);
+            payment
+                .accept(&self.chain, &folder.context("there is no home, so give --accepted")?)?;
+        }
         Ok(report)
     }
 }

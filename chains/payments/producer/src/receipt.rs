@@ -3,12 +3,16 @@
 //! The head commits to balances, and not to transfers. So a receipt holds the block's whole bundle,
 //! which the header in the finality proof commits to.
 
+use std::io::ErrorKind;
+use std::path::Path;
+
 use lattice_erasure::Code;
 use lattice_protocol::{ChainName, Proof, ProofError, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::files::{self, Existing};
 use crate::rules::{Bundle, Transfer};
+use crate::{Error, Ledger};
 
 /// It states nothing but what [`Receipt::verify`] checks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +36,26 @@ pub struct Payment {
     pub transfer: Transfer,
 }
 
+impl Payment {
+    /// Records in `folder` that it is honoured, so that no receipt of it passes again. Of any number of
+    /// processes only one succeeds, and only once its record is on disk.
+    ///
+    /// # Errors
+    /// If it was accepted before, or cannot be recorded.
+    pub fn accept(&self, chain: &ChainName, folder: &Path) -> Result<(), Error> {
+        let [currency, from] = [&self.currency, &self.transfer.from].map(hex::encode);
+        let path = folder.join(format!("{chain}.{currency}.{from}.{}", self.transfer.nonce));
+        match files::write(&path, b"", Existing::Keep) {
+            Err(Error::File { path, cause })
+                if cause.kind() == ErrorKind::AlreadyExists && path.is_file() =>
+            {
+                Err(Error::Accepted(path))
+            }
+            recorded => recorded,
+        }
+    }
+}
+
 /// Why a receipt proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -50,7 +74,7 @@ pub enum BadReceipt {
 
 impl Receipt {
     /// The payment that it proves. Any team can found a chain with these rules and any balances, so
-    /// the caller names the chain whose money it takes.
+    /// the caller names the chain whose money it takes. A payee must then [accept](Payment::accept) it.
     ///
     /// # Errors
     /// Says why it proves none.
