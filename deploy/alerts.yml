@@ -174,6 +174,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Blocks are damaged, or expired before they were archived. Link another archive to `import` inside this one, and restart."
 
+      - alert: LatticeGatewayHasTheOnlyCopy
+        expr: gateway_only_copy_messages > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Validators have no room for some untaken messages. `/inbox` names their receivers. Have those take them, or back up the folder `mail`."
+
       - alert: LatticeGatewayBlockFailed
         expr: increase(gateway_failed_total[10m]) > 0
         labels: {severity: warn}

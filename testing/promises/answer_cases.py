@@ -102,6 +102,10 @@ def make_table(net: Net) -> tuple[Table, Any]:
         "get /v1/chains/{name}/outbox/{to}": [Probe("/v1/chains/bank/outbox/shop?after=0", "payment")],
         "get /v1/mailboxes": [Probe("/v1/mailboxes", '"bank":1')],
         "get /v1/mailboxes/{root}": [Probe(f"/v1/mailboxes/{header['mail']['mailbox']}", "shop")],
+        "get /v1/chains/{name}/untaken": [Probe("/v1/chains/bank/untaken", '"shop":{"sent":1,"taken":0')],
+        "get /v1/chains/{name}/untaken/{to}": [Probe("/v1/chains/bank/untaken/shop?after=1&hashes=0", "bank")],
+        "get /v1/untaken/{name}": [Probe("/v1/untaken/bank", '"hash"')],
+        "get /v1/untaken/{name}/copy": [Probe("/v1/untaken/bank/copy")],
         "get /v1/admission": [Probe("/v1/admission", "stale", 409, headers=rival)],
         "get /v1/change/barred": [Probe(f"/v1/change/barred?chain=bank&block={own}", "false")],
         "get /v1/doctor/reaches/{index}": [Probe("/v1/doctor/reaches/1")],
@@ -324,11 +328,12 @@ def hidden_quorum(net: Net) -> bool:
     return b"--force-block" not in bytes(said) and b"lattice status" in bytes(said)
 
 
-def outlasts_a_change(net: Net, later: list[tuple[str, bytes]]) -> bool:
-    """The receiver has a message, and sleeps through the sender's next block, its loss and a change of validators."""
-    begin(net, 10)
+def outlasts_a_change(net: Net, later: list[tuple[str, bytes]], large: int = 0) -> bool:
+    """The receiver has a message, and sleeps through the sender's next block, its loss and a change of validators.
+    Before it come some `large` ones, which fill the validators' room."""
+    begin(net, 10, 1 if large else 0)
     bank, shop = Chain(net, "bank", ""), Chain(net, "shop", "bank")
-    bank.make(sending([("shop", b"kept")]))
+    bank.make(sending([("shop", bytes(250_000))] * large + [("shop", b"kept")]))
     until("it is on the receiver's disk", (shop.gateway.data / "mail/in/bank.0").exists)
     shop.gateway.kill()
     outlast(net, bank.make(sending(later)))
@@ -338,7 +343,7 @@ def outlasts_a_change(net: Net, later: list[tuple[str, bytes]]) -> bool:
     sleep(12)  # The old epoch's proofs count for the retention at most.
     bring_back([shop.gateway])
     sleep(10)
-    return bool(shop.peer("bank")["ready"] == 1 and shop.make(b"", "take=bank:1"))
+    return bool(shop.peer("bank")["ready"] == large + 1 and shop.make(b"", f"take=bank:{large + 1}"))
 
 
 @case("long")
@@ -347,7 +352,7 @@ def anchor_in_a_mailbox(net: Net) -> bool:
     return outlasts_a_change(net, [])
 
 
-@case("long", open_bug=1528)
+@case("long")
 def message_before_a_lost_one(net: Net) -> bool:
     """The same although a later message is lost (P113; bug 1528)."""
-    return outlasts_a_change(net, [("shop", b"lost")])
+    return outlasts_a_change(net, [("shop", b"lost" * 60_000)], large=6)

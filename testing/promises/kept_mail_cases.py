@@ -16,8 +16,11 @@ from postman import ZERO, Chain, sending, until
 from registry import case
 
 
-def begin(net: Net, retention_s: int = 20) -> None:
+def begin(net: Net, retention_s: int = 20, untaken_mib: int | None = 0) -> None:
+    """Unless they are given room, validators keep no untaken message. They would hide a gateway's loss of one."""
     net.n, net.retention_s = 4, retention_s
+    if untaken_mib is not None:
+        net.env["LATTICE_UNTAKEN_MIB"] = str(untaken_mib)
     net.found(pace_ms=40)
 
 

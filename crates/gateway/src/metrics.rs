@@ -22,6 +22,7 @@ impl Gateway {
             metric("gateway_turned_away_total", "Posts that found no room", counts.turned_away),
             metric("gateway_archive_behind_blocks", "Final blocks not yet archived", behind),
             metric("gateway_archive_lost_blocks", "Those that expired before they were", lost),
+            self.office.metrics(),
             self.room.text(),
         ]
         .concat()

@@ -229,6 +229,39 @@ impl Mailboxes {
     }
 }
 
+/// A chain's messages that wait, by their receivers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Untaken(pub std::collections::BTreeMap<ChainName, Backlog>);
+
+/// Counts of one chain's messages to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Backlog {
+    pub sent: u64,
+    pub taken: u64,
+    /// Of the untaken ones. Once the others' bundles have expired, only gateways have them.
+    pub kept: u64,
+}
+
+/// What a keeper says of its copy of a chain's untaken messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepotWord {
+    /// It has lately looked everywhere for what it lacks.
+    pub whole: bool,
+    pub hash: Digest,
+}
+
+impl Backlog {
+    pub fn unkept(&self) -> u64 {
+        self.sent.saturating_sub(self.taken).saturating_sub(self.kept)
+    }
+}
+
+impl Untaken {
+    pub fn unkept(&self) -> u64 {
+        self.0.values().map(Backlog::unkept).fold(0, u64::saturating_add)
+    }
+}
+
 /// One validator's word that it has helped to finalize no later tips or terms of a chain than these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Voucher {

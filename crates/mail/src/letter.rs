@@ -2,7 +2,8 @@
 
 use crate::{
     Finality, Flaw, Log, Mailbox, Row,
-    log::{Known, leaf, subtrees},
+    known::Known,
+    log::{leaf, subtrees},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -82,18 +83,32 @@ impl Letter {
         let mut known = Known::default();
         let mut messages = Vec::from_iter(numbers.clone().map(|number| Err(Lacks(number))));
         for letter in letters {
-            let Range { start, end } = letter.numbers();
-            known.0.extend(subtrees(0..start).zip(letter.before.peaks().iter().copied()));
-            known.0.extend(subtrees(end..letter.source.sent()).zip(letter.after.iter().copied()));
-            for (number, payload) in (start..).zip(&letter.messages) {
+            known.extend(letter.edges());
+            for (number, payload) in letter.numbers().zip(&letter.messages) {
                 if numbers.contains(&number) {
                     messages[(number - numbers.start) as usize] = Ok(payload.clone());
                 } else {
-                    known.0.insert(number..number + 1, leaf(payload));
+                    known.extend([(number..number + 1, leaf(payload))]);
                 }
             }
         }
-        known.0.extend(subtrees(0..source.sent()).zip(source.row.sent.peaks().iter().copied()));
+        known.extend(source.row.sent.peaks());
+        Self::around(&known, source, numbers, messages)
+    }
+
+    /// The subtrees before and after its messages.
+    pub(crate) fn edges(&self) -> impl Iterator<Item = (Range<u64>, Digest)> {
+        let after = subtrees(self.numbers().end..self.source.sent());
+        self.before.peaks().chain(after.zip(self.after.iter().copied()))
+    }
+
+    /// Puts the hashes that prove them around the `messages` with these `numbers`.
+    pub(crate) fn around(
+        known: &Known,
+        source: &Source,
+        numbers: Range<u64>,
+        messages: impl IntoIterator<Item = Result<Bytes, Lacks>>,
+    ) -> Result<Self, Lacks> {
         let root = |subtree: Range<u64>| known.root(subtree.clone()).ok_or(Lacks(subtree.end - 1));
         let mut before = Log::default();
         for subtree in subtrees(0..numbers.start) {

@@ -5,16 +5,23 @@
 //! [`Envelope`] with which its bundle begins, and its checkers verify it (R21).
 //!
 //! A producer keeps one sender's letters in a [`Pile`], and makes an [`Offer`] of them for a block.
+//! A few validators keep a sender's untaken messages in a [`Depot`], with a [`Backlog`] for each receiver.
 
+mod backlog;
+mod depot;
 mod envelope;
 mod finality;
+mod known;
 mod letter;
 mod log;
 mod mailbox;
 mod offer;
 mod pile;
 mod silence;
+mod spares;
 
+pub use backlog::Backlog;
+pub use depot::{Depot, keepers};
 pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
 pub use letter::{Lacks, Letter, MAX_IN_A_LETTER, Source};
@@ -23,6 +30,7 @@ pub use mailbox::{Mailbox, Row};
 pub use offer::Offer;
 pub use pile::Pile;
 pub use silence::Silence;
+pub use spares::Spares;
 
 use lattice_protocol::{ChainName, ProofError};
 

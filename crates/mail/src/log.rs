@@ -5,10 +5,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::Digest;
-use std::{collections::HashMap, io, ops::Range};
+use std::{io, ops::Range};
 
 /// No pair gets near it, and sums of counts must not overflow.
-const MOST_MESSAGES: u64 = 1 << 62;
+pub(crate) const MOST_MESSAGES: u64 = 1 << 62;
 
 /// All that is needed to append: the count, and the roots of the full trees, the largest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub(crate) fn leaf(payload: &[u8]) -> Digest {
     Digest::of("message", payload)
 }
 
-fn join(left: Digest, right: Digest) -> Digest {
+pub(crate) fn join(left: Digest, right: Digest) -> Digest {
     Digest::of("messages", &(left, right))
 }
 
@@ -39,8 +39,8 @@ impl Log {
         self.count
     }
 
-    pub(crate) fn peaks(&self) -> &[Digest] {
-        &self.peaks
+    pub(crate) fn peaks(&self) -> impl Iterator<Item = (Range<u64>, Digest)> {
+        subtrees(0..self.count).zip(self.peaks.iter().copied())
     }
 
     pub(crate) fn push(&mut self, payload: &[u8]) {
@@ -71,18 +71,5 @@ impl BorshDeserialize for Log {
         }
         let peaks = (0..count.count_ones()).map(|_| Digest::deserialize_reader(reader));
         Ok(Self { count, peaks: peaks.collect::<io::Result<_>>()? })
-    }
-}
-
-/// Some subtrees of one log, with their roots.
-#[derive(Default)]
-pub(crate) struct Known(pub HashMap<Range<u64>, Digest>);
-
-impl Known {
-    pub fn root(&self, Range { start, end }: Range<u64>) -> Option<Digest> {
-        self.0.get(&(start..end)).copied().or_else(|| {
-            let middle = Some(start.midpoint(end)).filter(|middle| *middle > start)?;
-            Some(join(self.root(start..middle)?, self.root(middle..end)?))
-        })
     }
 }

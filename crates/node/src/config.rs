@@ -23,14 +23,19 @@ pub enum ConfigError {
     Setting(PathBuf, #[source] Box<toml::de::Error>),
     #[error("`{0}` must be between 1 and {MAX_THREADS}")]
     Threads(&'static str),
+    #[error("`untaken_mib` must be at most {MOST_UNTAKEN_MIB}")]
+    Untaken,
 }
 
 const MAX_THREADS: usize = 1024;
+const UNTAKEN_MIB: usize = 16;
+/// Other validators must be able to copy it.
+pub(crate) const MOST_UNTAKEN_MIB: usize = 64;
 
 /// The settings that the environment may override: `data` by `LATTICE_DATA`, and so on.
 /// `LATTICE_GENESIS` is also exported for clients, so it counts only if the file names no genesis.
 const TEXTS: [&str; 6] = ["genesis", "keys", "data", "compiled", "listen", "api"];
-const NUMBERS: [&str; 3] = ["checkers", "reads_per_second", "threads"];
+const NUMBERS: [&str; 4] = ["checkers", "reads_per_second", "threads", "untaken_mib"];
 
 /// Nothing here has to match another validator's: what must is in the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +64,8 @@ pub struct Config {
     /// Threads for the network, the relay chain and the API. The default follows the number of
     /// cores.
     pub threads: Option<usize>,
+    /// Room for each chain's untaken messages whose bundles expire. The default is 16.
+    pub untaken_mib: Option<usize>,
     /// `host:port` by validator index, for peers that are reached by another route than the genesis
     /// gives. They go before the addresses of `lattice move`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -137,7 +144,14 @@ impl Config {
                 return Err(ConfigError::Threads(name));
             }
         }
+        if config.untaken_mib > Some(MOST_UNTAKEN_MIB) {
+            return Err(ConfigError::Untaken);
+        }
         Ok(config)
+    }
+
+    pub fn untaken_bytes(&self) -> usize {
+        self.untaken_mib.unwrap_or(UNTAKEN_MIB) << 20
     }
 
     /// `checkers`, or all cores but one.

@@ -196,6 +196,7 @@ impl Accept {
             keys: std::path::absolute(&old_config.keys)?,
             checkers: old_config.checkers,
             threads: old_config.threads,
+            untaken_mib: old_config.untaken_mib,
             ..self.sockets.config(&identity, self.data)?
         };
         let path =

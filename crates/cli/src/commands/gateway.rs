@@ -61,9 +61,9 @@ pub struct Args {
     // `journal/bugs/bug-13-gateway-lost-disk.md`.
     #[arg(long, value_name = "NUMBER")]
     force_block: Option<u64>,
-    /// Fetch and keep the messages that these chains send to this one, or those of `all`
-    // It is off because any chain can send, and a stranger's messages would take room on the disk and
-    // in the blocks. Name the chains that the rules listen to. See `journal/decisions/gateway/messages.md`.
+    /// Take the messages that these chains send to this one, or those of `all`. Others' are only kept
+    // It is off because any chain can send, and a stranger's messages would take room in the blocks.
+    // Name the chains that the rules listen to. See `journal/decisions/gateway/messages.md`.
     #[arg(long, value_name = "NAME,NAME")]
     senders: Option<lattice_gateway::Senders>,
 }

@@ -147,6 +147,7 @@ impl Sockets {
             reads_per_second: None,
             checkers: None,
             threads: None,
+            untaken_mib: None,
             peers: Default::default(),
             tape: None,
             compiled: None,

@@ -76,6 +76,8 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                 let expected = match &**template {
                     "/v1/admission" => 400,
                     "/v1/mailboxes/{root}" => 410,
+                    "/v1/untaken/{name}" | "/v1/untaken/{name}/copy" => 410,
+                    "/v1/chains/{name}/untaken/{to}" => 410,
                     _ => 200,
                 };
                 assert_eq!(answer.status, expected, "{path}");

@@ -118,6 +118,7 @@ impl Network {
                 peers,
                 tls: None,
                 reads_per_second: None,
+                untaken_mib: None,
                 tape: None,
                 compiled: None,
             }

@@ -26,6 +26,15 @@ pub struct Cursor {
     pub message: u64,
 }
 
+/// Where a message is among its sender's blocks.
+#[derive(Default)]
+struct Place {
+    /// The last block that is gone or had not sent it.
+    before: u64,
+    has_expired: bool,
+    next: Option<Proof>,
+}
+
 /// What is no longer kept is passed over, so that it stops only the messages that it held.
 fn unless_gone<T>(answer: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
     match answer {
@@ -50,7 +59,7 @@ impl Client {
     }
 
     /// The next few letters for `to` from the chain of `tip`, and the cursor after them. All are read
-    /// once that is at `tip`.
+    /// once that is at `tip`. What has expired comes from the sender's keepers, if they have it.
     pub async fn letters(
         &self,
         tip: &Proof,
@@ -58,9 +67,9 @@ impl Client {
         cursor: Cursor,
     ) -> Result<(Vec<Letter>, Cursor), Error> {
         let (last, mut message) = (tip.header.number, cursor.message);
-        let read = match cursor.block {
-            Some(read) => read,
-            None => self.seek(tip, to, message).await?.0,
+        let (read, mut has_expired) = match cursor.block {
+            Some(read) => (read, false),
+            None => self.seek(tip, to, message).await.map(|it| (it.before, it.has_expired))?,
         };
         let numbers = read + 1..=last.min(read + BATCH);
         let proofs =
@@ -79,7 +88,7 @@ impl Client {
                 }
                 wanted.push(proof);
             }
-            block = number;
+            (block, has_expired) = (number, has_expired || proof.is_none());
         }
         let found =
             try_join_all(wanted.iter().map(|proof| self.letter(proof, to, u64::MAX))).await?;
@@ -89,7 +98,19 @@ impl Client {
                 letter = self.letter(proof, to, message).await?;
             }
             message = message.max(letter.as_ref().map_or(0, |letter| letter.numbers().end));
+            has_expired |= letter.is_none();
             letters.extend(letter);
+        }
+        let may_lack =
+            letters.first().map_or(has_expired, |it| it.numbers().start > cursor.message);
+        // If too few answer, the gap shows, and the caller reads again later.
+        if may_lack
+            && let Ok(Some(kept)) =
+                self.untaken_letter((&tip.header.chain, to), cursor.message).await
+            && letters.first().is_none_or(|it| kept.numbers().start < it.numbers().start)
+        {
+            let message = kept.numbers().end;
+            return Ok((vec![kept], Cursor { block: None, message }));
         }
         let is_lost = letters.is_empty() && last > block + 4 * BATCH;
         Ok((letters, Cursor { block: (!is_lost).then_some(block), message }))
@@ -102,30 +123,23 @@ impl Client {
         unless_gone(self.polling().final_block(&tip.header.chain, number).await.map(Some))
     }
 
-    /// The number of the last block that is gone or had not sent `message`, and the next one's proof.
     /// The steps back double, so that blocks which are gone are seldom asked for.
-    async fn seek(
-        &self,
-        tip: &Proof,
-        to: &ChainName,
-        message: u64,
-    ) -> Result<(u64, Option<Proof>), Error> {
-        let (mut before, mut after, mut step, mut found) = (0, tip.header.number + 1, 1_u64, None);
-        while after - before > 1 {
-            let number = after.saturating_sub(step).max(before.midpoint(after));
-            match self.proof_up_to(tip, number).await? {
-                Some(proof)
-                    if self
-                        .letter(&proof, to, u64::MAX)
-                        .await?
-                        .is_some_and(|it| it.source.sent() > message) =>
-                {
-                    (after, step, found) = (number, step.saturating_mul(2), Some(proof));
-                }
-                _ => before = number,
+    async fn seek(&self, tip: &Proof, to: &ChainName, message: u64) -> Result<Place, Error> {
+        let (mut place, mut after, mut step) = (Place::default(), tip.header.number + 1, 1_u64);
+        while after - place.before > 1 {
+            let number = after.saturating_sub(step).max(place.before.midpoint(after));
+            let proof = self.proof_up_to(tip, number).await?;
+            let sent = match &proof {
+                Some(proof) => self.sent_by(proof, to).await?,
+                None => None,
+            };
+            if sent > Some(message) {
+                (after, step, place.next) = (number, step.saturating_mul(2), proof);
+            } else {
+                (place.before, place.has_expired) = (number, sent.is_none());
             }
         }
-        Ok((before, found))
+        Ok(place)
     }
 
     /// The letter with this message, unless it is gone or was not sent by `tip`.
@@ -135,7 +149,7 @@ impl Client {
         to: &ChainName,
         message: u64,
     ) -> Result<Option<Letter>, Error> {
-        let Some(proof) = self.seek(tip, to, message).await?.1 else { return Ok(None) };
+        let Some(proof) = self.seek(tip, to, message).await?.next else { return Ok(None) };
         Ok(self.letter(&proof, to, message).await?.filter(|it| it.numbers().contains(&message)))
     }
 

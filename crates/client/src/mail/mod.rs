@@ -1,11 +1,12 @@
 //! Messages between chains, for a producer. `letters` finds a sender's letters, `renewal` gives them
 //! proofs that still count, and `prepare` puts them into an envelope, which begins with what
-//! `mailboxes` finds.
+//! `mailboxes` finds. `untaken` reads what validators keep of expired letters.
 
 mod letters;
 mod mailboxes;
 mod prepare;
 mod renewal;
+mod untaken;
 
 pub use letters::Cursor;
 pub use prepare::{Preparation, Prepared};

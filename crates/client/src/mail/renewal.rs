@@ -138,10 +138,14 @@ impl Client {
             let held = pile.letters().find(|letter| letter.numbers().contains(&message));
             let letter = match (held.cloned(), shelf.letter_with(message).await) {
                 (Some(letter), _) | (_, Ok(Some(letter))) => Some(letter),
-                (None, unshelved) => self
-                    .letter_with(tip, to, message)
-                    .await?
-                    .map_or(unshelved, |it| Ok(Some(it)))?,
+                (None, unshelved) => {
+                    let hashes = self.kept_anchor((&tip.header.chain, to), numbers.end, message);
+                    match self.letter_with(tip, to, message).await? {
+                        None => hashes.await?,
+                        letter => letter,
+                    }
+                    .map_or(unshelved, |it| Ok(Some(it)))?
+                }
             };
             known.push(
                 letter

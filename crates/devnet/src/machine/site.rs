@@ -128,6 +128,7 @@ impl Site {
             peers: Default::default(),
             tls: None,
             reads_per_second: None,
+            untaken_mib: None,
             tape: None,
         }
     }

@@ -3,10 +3,10 @@
 //! One validator at a time says which chains have moved. That is only a hint: a liar can delay a letter
 //! until the next poll, and all that is kept is proven.
 
-use super::{Held, Senders};
+use super::{Held, Senders, keep::PAUSE, spare::Spare};
 use crate::Gateway;
 use futures::{StreamExt, stream::FuturesUnordered};
-use lattice_client::Cursor;
+use lattice_client::{Cursor, Shelf};
 use lattice_http::{Code, Problem, wire::Mailboxes};
 use lattice_mail::{Finality, Letter, Pile};
 use lattice_protocol::ChainName;
@@ -17,7 +17,7 @@ use tokio::{
 };
 
 /// All senders' letters together, in memory and on disk. Each sender has an equal share, and one
-/// message beyond it. The rest stay with the validators until there is room.
+/// message beyond it. The rest stay with the validators, and among the spare letters, until there is room.
 const KEPT_BYTES: usize = 256 << 20;
 const MOST_SHARE_BYTES: usize = 32 << 20;
 /// Senders that are read at once.
@@ -69,6 +69,8 @@ impl Gateway {
         let (mut readings, mut readers) =
             (BTreeMap::<ChainName, Reading>::new(), FuturesUnordered::new());
         let mut held = self.office.held.subscribe();
+        let mut gaps = tokio::time::interval(self.round_time().min(60 * PAUSE));
+        gaps.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let mut due = Vec::from_iter(hints.borrow().0.clone());
             due.retain(|(from, _)| self.office.given().1.has(from));
@@ -93,6 +95,12 @@ impl Gateway {
             tokio::select! {
                 _ = hints.changed() => {}
                 _ = held.changed() => {}
+                _ = gaps.tick() => {
+                    // The sender's keepers may answer now.
+                    for (from, reading) in readings.iter_mut().filter(|it| !it.1.is_under_way) {
+                        reading.cursor.take_if(|_| self.has_a_gap(from));
+                    }
+                }
                 Some((from, cursor)) = readers.next() => {
                     // A liar can name any number of chains.
                     readings.remove(&from);
@@ -101,6 +109,12 @@ impl Gateway {
                 }
             }
         }
+    }
+
+    /// Whether a message that is known to be sent is neither taken nor in its pile.
+    fn has_a_gap(&self, from: &ChainName) -> bool {
+        let sent = self.office.tallies.lock().get(from).map_or(0, |it| it.sent);
+        self.office.held.borrow().lacks(from, 0) < sent
     }
 
     async fn read_or_pause(
@@ -129,6 +143,12 @@ impl Gateway {
         let cursor = cursor
             .filter(|it| it.message == wanted)
             .unwrap_or(Cursor { block: None, message: wanted });
+        if let Ok(Some(spare)) = Spare(self, from).letter_with(wanted).await {
+            _ = self.file(spare, share).await;
+            if self.office.held.borrow().lacks(from, wanted) > wanted {
+                return Ok(Cursor { block: None, message: wanted });
+            }
+        }
         let client = &self.questions.client;
         let tip = client.hasty().final_block(from, tip).await?;
         // Retired keys could prove a tip beyond all true ones, and the cursor would stay there.
@@ -147,7 +167,7 @@ impl Gateway {
             self.file(letter, share).await?;
             let message = self.office.held.borrow().lacks(from, numbers.start);
             if message < numbers.end {
-                return Ok(Cursor { block: Some(block - 1), message });
+                return Ok(Cursor { block: next.block.and(Some(block - 1)), message });
             }
         }
         if next.block == Some(tip.header.number) {
@@ -162,7 +182,8 @@ impl Gateway {
         let is_taken = letter.source.sent() <= self.office.held.borrow().mailbox.received(&from);
         let epochs = self.epochs();
         if !is_taken && !letter.source.finality.is_fit(&epochs) {
-            letter = self.questions.client.renewed(&letter, &self.chain, &()).await?;
+            letter =
+                self.questions.client.renewed(&letter, &self.chain, &Spare(self, &from)).await?;
         }
         if epochs.contains(&letter.source.finality.epoch) {
             self.office.count(letter.source.finality.header(), letter.source.sent());
@@ -199,7 +220,7 @@ impl Gateway {
 
 impl Held {
     /// The sender's first message from number `least` on that is neither taken nor here.
-    fn lacks(&self, from: &ChainName, least: u64) -> u64 {
+    pub(super) fn lacks(&self, from: &ChainName, least: u64) -> u64 {
         let first = self.mailbox.received(from).max(least);
         self.piles.get(from).map_or(first, |pile| pile.lacks(first))
     }

@@ -7,6 +7,7 @@ use lattice_client::blocking;
 use lattice_http::{
     Code, Problem,
     server::{Binary, Path, Query, receive},
+    wire::Backlog,
 };
 use lattice_mail::{Finality, Letter, Pile, Silence};
 use lattice_protocol::{BlockId, ChainName, MAX_BUNDLE_BYTES, decode};
@@ -33,7 +34,7 @@ pub(super) struct Inbox {
     messages: Vec<Message>,
     /// Each chain that this one has sent to or heard from.
     peers: BTreeMap<ChainName, Peer>,
-    /// The chains whose letters the gateway fetches, or null for all. Any number may wait from others.
+    /// The chains whose messages the gateway offers, or null for all. Any number may wait from others.
     senders: Option<BTreeSet<ChainName>>,
 }
 
@@ -60,6 +61,10 @@ struct Peer {
     uncertain: Option<bool>,
     /// To the peer, up to `parent`.
     sent: u64,
+    /// How many of those the peer has not taken, and the validators do not keep, if there are any. Once their
+    /// bundles have expired, this gateway's disk may have the only copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    only_copy: Option<u64>,
     /// How the rules have failed on its next message.
     #[serde(skip_serializing_if = "Option::is_none")]
     set_aside: Option<String>,
@@ -126,6 +131,7 @@ impl Gateway {
         let piles = self.office.held.borrow().piles.clone();
         let mut tallies = self.office.tallies.lock().clone();
         tallies.retain(|_, tally| tally.sent > 0 || tally.is_uncertain());
+        let untaken = self.office.untaken.lock().clone();
         let peer = |name: &ChainName| {
             let (received, pile) = (mailbox.received(name), piles.get(name));
             let tally = tallies.get(name).copied().unwrap_or_default();
@@ -137,6 +143,7 @@ impl Gateway {
                 uncertain: (tally.is_uncertain() || unread.contains(name)).then_some(true),
                 ready: pile.map_or(0, |pile| pile.reach(received, &epochs) - received),
                 sent: mailbox.sent(name),
+                only_copy: untaken.0.get(name).map(Backlog::unkept).filter(|count| *count > 0),
                 set_aside: aside.get(name).map(|it| it.reason.clone()),
             };
             (name.clone(), peer)

@@ -1,7 +1,10 @@
 //! Keeping what validators keep for only a day: the chain's mailbox, the letters that it has sent, and
 //! the rows that prove the letters which it has not taken yet.
 
-use super::store::{Origin, Sent};
+use super::{
+    spare::Spare,
+    store::{Origin, Sent},
+};
 use crate::Gateway;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -120,7 +123,8 @@ impl Gateway {
     }
 
     async fn renew_pile(&self, from: ChainName, pile: Pile, first: u64) -> bool {
-        match self.questions.client.anchor((&from, &self.chain), (&pile, first), &()).await {
+        let spare = Spare(self, &from);
+        match self.questions.client.anchor((&from, &self.chain), (&pile, first), &spare).await {
             Ok(anchor) => {
                 let epochs = self.epochs();
                 let is_fit = self.office.change(|held| {

@@ -10,6 +10,7 @@ mod merge;
 mod outbox;
 mod posts;
 mod prepare;
+mod spare;
 mod store;
 mod tally;
 mod trays;
@@ -23,8 +24,12 @@ use axum::{
     Router,
     routing::{get, post},
 };
-use lattice_http::{Code, Problem, wire::ChainInfo};
-use lattice_mail::{Mailbox, Offer, Pile};
+use lattice_http::{
+    Code, Problem,
+    server::metrics::metric,
+    wire::{ChainInfo, Untaken},
+};
+use lattice_mail::{Mailbox, Offer, Pile, Spares};
 use lattice_protocol::{BadChainName, BlockId, ChainName, Digest, Header, Tip};
 use parking_lot::Mutex;
 use std::{
@@ -47,7 +52,7 @@ const CLOCK_LIFE: Duration = Duration::from_secs(2);
 /// A message on which the rules have failed is tried again after so long.
 const ASIDE_TIME: Duration = Duration::from_secs(30);
 
-/// The chains whose letters a gateway fetches. Strangers must not fill its disk or its blocks.
+/// The chains whose messages a gateway puts into blocks, which strangers must not fill.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Senders {
     All,
@@ -131,6 +136,9 @@ pub(super) struct Office {
     /// The senders whose letters fill their share, so that no more are fetched.
     stuffed: Mutex<BTreeSet<ChainName>>,
     trays: trays::Trays,
+    spares: Mutex<Spares>,
+    /// What the chain's keepers last said of its messages.
+    untaken: Mutex<Untaken>,
     aside: Mutex<BTreeMap<ChainName, Aside>>,
     /// The latest relay time that is proven, and when that was asked for.
     clock: Mutex<(u64, Option<Instant>)>,
@@ -139,6 +147,12 @@ pub(super) struct Office {
 impl Office {
     pub(crate) fn awaits_a_backup(&self) -> bool {
         self.held.borrow().awaits_a_backup
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        let (unkept, spare) = (self.untaken.lock().unkept(), self.spares.lock().bytes());
+        metric("gateway_only_copy_messages", "Untaken ones that validators do not keep", unkept)
+            + &metric("gateway_spare_letter_bytes", "Letters that are kept, and not offered", spare)
     }
 
     fn given(&self) -> &(Store, Senders) {
@@ -176,9 +190,12 @@ impl Gateway {
         awaits_a_backup: bool,
     ) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
-        let (held, tallies, store) =
-            self.on_disk(move |disk| Ok((store.load(disk)?, store.tallies()?, store))).await?;
+        let load = move |disk: &super::Disk| {
+            Ok((store.load(disk)?, store.tallies()?, store.spares(disk)?, store))
+        };
+        let (held, tallies, spares, store) = self.on_disk(load).await?;
         *self.office.tallies.lock() = tallies;
+        *self.office.spares.lock() = spares;
         self.office.given.get_or_init(|| (store, senders));
         self.office.held.send_replace(Held { awaits_a_backup, ..held });
         Ok(())
@@ -214,6 +231,10 @@ impl Gateway {
     }
 
     pub(super) async fn tend_mail(&self) -> Infallible {
+        tokio::join!(self.keep_spares(), self.tend_own_mail()).0
+    }
+
+    async fn tend_own_mail(&self) -> Infallible {
         if self.office.given().1 == Senders::default() {
             self.until_it_has_mail().await;
         }

@@ -141,6 +141,23 @@ impl Outbox<'_> {
         Ok(fetched.map(|letter| letter.only(first..u64::MAX)).or(letter))
     }
 
+    /// The same, unless that passes over untaken messages which the chain's keepers have.
+    async fn anywhere(
+        &self,
+        tip: &Proof,
+        after: Option<u64>,
+        sent: u64,
+    ) -> Result<Option<Letter>, Problem> {
+        let (Self(gateway, to), first) = (self, after.unwrap_or(0));
+        let letter = self.at_hand(tip, after, sent).await?;
+        let start = letter.as_ref().map_or(sent, |it| it.numbers().start);
+        if start <= first || gateway.received_by(to).await >= Some(start) {
+            return Ok(letter);
+        }
+        let kept = gateway.questions.client.untaken_letter((&gateway.chain, to), first).await?;
+        Ok(kept.filter(|kept| kept.numbers().start < start).or(letter))
+    }
+
     /// A receiver skips what a letter passes over, so it does that only once the gateway has looked everywhere.
     async fn find(
         &self,
@@ -161,7 +178,7 @@ impl Outbox<'_> {
         };
         if timeout(5 * PAUSE, look).await.is_ok() {
             gateway.prove_all().await?;
-            let letter = self.at_hand(tip, after, sent).await?;
+            let letter = self.anywhere(tip, after, sent).await?;
             // Another reader may have found damage meanwhile.
             return held.borrow().has_looked(tip).then_some(letter).ok_or_else(still_looking);
         }
@@ -259,6 +276,7 @@ impl Gateway {
     pub(super) async fn forget_what_has_arrived(&self) -> Infallible {
         loop {
             sleep(self.round_time()).await;
+            self.count_only_copies().await;
             let receivers = Vec::from_iter(self.office.held.borrow().sent.keys().cloned());
             let counts = Vec::from_iter(receivers.iter().map(|to| self.received_by(to)));
             let counts: Vec<_> = stream::iter(counts).buffered(PEERS_AT_ONCE).collect().await;
@@ -281,6 +299,15 @@ impl Gateway {
                     spent.into_iter().try_for_each(|origin| disk.remove(&store.sent_path(origin)))
                 })
                 .await;
+        }
+    }
+
+    /// Asks the chain's keepers for which of its messages they have no room.
+    async fn count_only_copies(&self) {
+        let has_sent =
+            self.office.held.borrow().mailbox.rows.values().any(|it| it.sent.count() > 0);
+        if has_sent && let Ok(untaken) = self.questions.client.untaken(&self.chain).await {
+            *self.office.untaken.lock() = untaken;
         }
     }
 

@@ -8,6 +8,7 @@
 //! | `mailboxes/NUMBER-ROOT`, `offered/NUMBER-ROOT` | a backup's, if its name was taken |
 //! | `in/SENDER.NUMBER` | a letter that begins with that message, until a final block has taken it |
 //! | `in/SENDER.anchor` | a later proof for that sender's letters |
+//! | `spare/SENDER.FIRST-END` | a letter with those messages that is in no pile, until they are taken |
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
 //! | `out/NUMBER-ID` | those of the envelope `unproven/NUMBER-ID` that the tip has proven |
 //! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
@@ -17,12 +18,13 @@ use super::{Held, merge::add_received, tally::Tallies};
 use crate::disk::{Disk, DiskError, at, block_named, unsealed};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use lattice_mail::{Letter, Mailbox};
+use lattice_mail::{Letter, Mailbox, Spares};
 use lattice_protocol::{BlockId, ChainName, decode, encode};
 use parking_lot::Mutex;
 use std::{
     fs,
     io::ErrorKind::NotFound,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -140,6 +142,26 @@ impl Store {
     /// Without a number, that of the sender's anchor.
     pub fn letter_path(&self, from: &ChainName, first: Option<u64>) -> PathBuf {
         self.root.join(format!("in/{from}.{}", first.map_or("anchor".into(), |it| it.to_string())))
+    }
+
+    pub fn spare_path(&self, from: &ChainName, numbers: &Range<u64>) -> PathBuf {
+        self.root.join(format!("spare/{from}.{}-{}", numbers.start, numbers.end))
+    }
+
+    /// By their names alone. Damage shows when one is needed.
+    pub fn spares(&self, disk: &Disk) -> Result<Spares, DiskError> {
+        let mut all = Spares::default();
+        for path in self.list(disk, "spare")? {
+            let parts = || {
+                let (from, numbers) = name(&path).split_once('.')?;
+                let (first, end) = numbers.split_once('-')?;
+                Some((from.parse().ok()?, first.parse().ok()?..end.parse().ok()?))
+            };
+            if let Some((from, numbers)) = parts() {
+                all.add(from, numbers, fs::metadata(&path).map_err(at(&path))?.len() as usize);
+            }
+        }
+        Ok(all)
     }
 
     pub fn sent_path(&self, origin: Origin) -> PathBuf {

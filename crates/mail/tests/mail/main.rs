@@ -1,6 +1,7 @@
 //! Messages from end to end but for the network: real rules, proofs, verdicts and relay chain.
 
 mod crowds;
+mod depots;
 mod forgeries;
 mod liars;
 mod piles;

@@ -138,6 +138,7 @@ pub struct Linked {
 impl Api {
     pub(super) fn has_inherited(&self) -> bool {
         self.idle_mailboxes.are_inherited(&self.validator.state())
+            && self.depots.missing(&self.validator.state()) == 0
             && self.predecessor.heirlooms.are_safe()
     }
 

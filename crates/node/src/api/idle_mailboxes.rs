@@ -123,10 +123,17 @@ impl IdleMailboxes {
 
     /// Whether this validator expects to get it.
     fn seeks(&self, state: &RelayState, root: Digest) -> bool {
-        let standing = self.entries.lock().as_ref().and_then(|all| Some(all.get(&root)?.standing));
         let is_a_tips = !state.is_settled() || state.chains().any(|it| it.mailbox == Some(root));
-        let is_given_up = matches!(standing, Some(Standing::Nowhere | Standing::Forsaken));
-        self.folder.is_some() && is_a_tips && !is_given_up
+        self.folder.is_some() && is_a_tips && !self.is_given_up(root)
+    }
+
+    pub fn is_given_up(&self, root: Digest) -> bool {
+        let standing = self.entries.lock().as_ref().and_then(|all| Some(all.get(&root)?.standing));
+        matches!(standing, Some(Standing::Nowhere | Standing::Forsaken))
+    }
+
+    pub async fn kept(&self, root: Digest) -> Option<Mailbox> {
+        decode(&self.read(root, false).await.ok()??).ok()
     }
 
     /// Whether it has all that it lacked at its start. It then stays so.

@@ -24,6 +24,7 @@ mod records;
 mod restored;
 mod stage_proof;
 mod trials;
+mod untaken;
 mod waiting;
 
 pub(crate) use halt::{AWAITED, HALTED, read as read_seal};
@@ -31,6 +32,7 @@ pub(crate) use heirlooms::Heirlooms;
 pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
 pub(crate) use restored::MARK as RESTORING;
+pub(crate) use untaken::FOLDER as UNTAKEN;
 
 use axum::{
     Router,
@@ -65,6 +67,7 @@ struct Api {
     predecessor: predecessor::Predecessor,
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
+    depots: untaken::Depots,
     restored: restored::Restored,
     halt: halt::Halt,
     trials: trials::Trials,
@@ -104,6 +107,10 @@ struct Api {
         records::held,
         mailboxes::mailboxes,
         idle_mailboxes::idle_mailbox,
+        untaken::untaken,
+        untaken::untaken_letter,
+        untaken::untaken_word,
+        untaken::untaken_copy,
         chain_proof::chain_proof,
         chain_proof::voucher,
         stage_proof::stage_proof,
@@ -135,12 +142,15 @@ struct Api {
 struct Document;
 
 /// Every route. Call it on a tokio runtime, and give the result to [`serve`]. `data` is the validator's
-/// data directory, unless that is only simulated.
-pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Router {
+/// data directory, unless that is only simulated, with the bytes that each chain's untaken messages may
+/// take there.
+pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)>) -> Router {
+    let (data, room) = data.unzip();
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let peers = lattice_client::Client::new(validator_set.clone());
     let old = peers.predecessor();
     let api = Arc::new(Api {
+        depots: untaken::Depots::new(data.as_deref(), room.unwrap_or(0), &validator_set),
         trials: trials::Trials::new(validator_set.thresholds().size()),
         predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
         validator,
@@ -164,6 +174,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
     let state = move || Some(weak.upgrade()?.validator.state());
     tokio::spawn(crate::moves::follow_later(epoch, api.heir.clone(), data.clone(), state.clone()));
     tokio::spawn(idle_mailboxes::run(Arc::downgrade(&api)));
+    tokio::spawn(untaken::run(Arc::downgrade(&api)));
     if let Some(data) = data.clone() {
         tokio::spawn(halt::run(Arc::downgrade(&api), peers.apart(), data.clone()));
         tokio::spawn(restored::mark(Arc::downgrade(&api), data));
@@ -193,6 +204,10 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<PathBuf>) -> Rou
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
         .route("/v1/mailboxes", get(mailboxes::mailboxes))
         .route("/v1/mailboxes/{root}", get(idle_mailboxes::idle_mailbox))
+        .route("/v1/chains/{name}/untaken", get(untaken::untaken))
+        .route("/v1/chains/{name}/untaken/{to}", get(untaken::untaken_letter))
+        .route("/v1/untaken/{name}", get(untaken::untaken_word))
+        .route("/v1/untaken/{name}/copy", get(untaken::untaken_copy))
         .route("/v1/validators", get(records::validators))
         .route("/v1/disputes", get(records::disputes))
         .route("/v1/offences", get(records::offences))

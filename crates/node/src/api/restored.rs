@@ -1,4 +1,4 @@
-//! When a start has got back the files that peers give it over HTTP: mailboxes and inherited proofs.
+//! When a start has got back the files that peers give it over HTTP: mailboxes, messages and inherited proofs.
 
 use super::Api;
 use lattice_client::blocking;
@@ -36,6 +36,7 @@ impl Api {
         }
         let (own, state) = (self.validator.validator_set(), self.validator.state());
         let has_all = self.idle_mailboxes.are_restored()
+            && self.depots.missing(&state) == 0
             && self.predecessor.heirlooms.missing(own, &state) == 0;
         let (is_restored, since) = &mut *self.restored.progress.lock();
         let has_waited = since.get_or_insert_with(Instant::now).elapsed() > PATIENCE;

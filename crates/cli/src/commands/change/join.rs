@@ -182,9 +182,12 @@ impl Join {
             config.genesis = "genesis.json".into();
         } else {
             config = self.sockets.clone().or_like(former.as_ref())?.config(chartered, None)?;
-            if let Some(Config { checkers, threads, reads_per_second, compiled, .. }) = former {
+            if let Some(former) = former {
+                let Config { checkers, threads, reads_per_second, compiled, untaken_mib, .. } =
+                    former;
                 let compiled = compiled.map(std::path::absolute).transpose()?;
-                config = Config { checkers, threads, reads_per_second, compiled, ..config };
+                config =
+                    Config { checkers, threads, reads_per_second, compiled, untaken_mib, ..config };
             }
         }
         let listeners = [config.listen, config.api].map(|address| {
@@ -220,7 +223,10 @@ impl Join {
             let identity = Identity::new(runtime.block_on(adopted)?, keys.clone())?;
             self.found(home, key, &identity, config)?;
         }
-        let config = Config::load_with(&path, |_| None)?;
+        // The variables for files and addresses are the old validator's.
+        let is_shared = |name: &str| Config::own_variables().all(|own| own != name);
+        let config =
+            Config::load_with(&path, |name| std::env::var(name).ok().filter(|_| is_shared(name)))?;
         let identity = Identity::new(read_genesis(&config.genesis)?, keys)?;
         runtime.spawn(request.clone().stand_by(identity.validator_set.clone(), path));
         lattice_node::run_as(config, identity, Box::new(()))
