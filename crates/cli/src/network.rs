@@ -3,7 +3,7 @@
 use crate::output::Output;
 use anyhow::Context;
 use lattice_client::Client;
-use lattice_protocol::ValidatorSet;
+use lattice_protocol::{Genesis, GenesisError, ValidatorSet};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,8 +25,9 @@ pub struct Network {
 }
 
 impl Network {
+    /// It may be of an earlier release, whose successor runs this one.
     pub fn validator_set(&self) -> anyhow::Result<Arc<ValidatorSet>> {
-        validator_set(&self.genesis)
+        checked(&self.genesis, Genesis::check_reachable)
     }
 
     /// For verifying proofs, which outlive the release that made them.
@@ -77,6 +78,8 @@ impl Network {
                      --save FILE` before the old ones retire"
                 );
             }
+            let unusable = || format!("cannot use {}", self.genesis.display());
+            client.validator_set().genesis().check_current().with_context(unusable)?;
             command(&client, self.output()).await
         })
     }
@@ -97,11 +100,15 @@ pub async fn telling_outages<T>(client: &Client, work: impl Future<Output = T>) 
 
 /// Reads the genesis of a network that this software can take part in.
 pub fn validator_set(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+    checked(path, Genesis::check_current)
+}
+
+fn checked(
+    path: &Path,
+    check: fn(&Genesis) -> Result<(), GenesisError>,
+) -> anyhow::Result<Arc<ValidatorSet>> {
     let validator_set = of_any_release(path)?;
-    validator_set
-        .genesis()
-        .check_current()
-        .with_context(|| format!("cannot use {}", path.display()))?;
+    check(validator_set.genesis()).with_context(|| format!("cannot use {}", path.display()))?;
     // A client would only fail each of its requests.
     drop(lattice_client::connections(&validator_set)?);
     Ok(validator_set)

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{
-    ChainInfo, ChainProof, FinalityCertificate, Header, Proof, ProofError, RulingKind,
-    StateWitness, ValidatorSet,
+    ChainInfo, ChainProof, Digest, FinalityCertificate, Header, Proof, ProofError, RulingKind,
+    StateWitness, ValidatorSet, frozen,
 };
 use std::ops::RangeInclusive;
 
@@ -23,15 +23,27 @@ pub struct Finality {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Evidence {
     Ruling(Box<Proof>),
-    Tip(Box<ProvenTip>),
+    /// From an epoch of version 2 or 3. Stored letters and final bundles hold such.
+    OldTip(Box<ProvenTip<frozen::ChainInfo>>),
+    Tip(Box<ProvenTip<ChainInfo>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct ProvenTip {
+struct ProvenTip<C> {
     header: Header,
-    chain: ChainInfo,
+    chain: C,
     witness: StateWitness,
     certificate: FinalityCertificate,
+}
+
+impl<C> ProvenTip<C> {
+    /// `chain` is its own, in today's form.
+    fn verify(&self, chain: &ChainInfo, state: Digest) -> Result<(), ProofError> {
+        if chain.finalized != self.header.tip() {
+            return Err(ProofError::OtherBlock);
+        }
+        (self.witness.root(chain) == Some(state)).then_some(()).ok_or(ProofError::NotInState)
+    }
 }
 
 impl Finality {
@@ -45,15 +57,19 @@ impl Finality {
     pub fn of_tip(epoch: u32, header: Header, proof: ChainProof) -> Self {
         let ChainProof { chain, state_witness: witness, finality_certificate: certificate, .. } =
             proof;
-        Self {
-            epoch,
-            evidence: Evidence::Tip(ProvenTip { header, chain, witness, certificate }.into()),
-        }
+        let evidence = match chain.old {
+            Some(old) => {
+                Evidence::OldTip(ProvenTip { header, chain: *old, witness, certificate }.into())
+            }
+            None => Evidence::Tip(ProvenTip { header, chain, witness, certificate }.into()),
+        };
+        Self { epoch, evidence }
     }
 
     pub fn header(&self) -> &Header {
         match &self.evidence {
             Evidence::Ruling(proof) => &proof.header,
+            Evidence::OldTip(tip) => &tip.header,
             Evidence::Tip(tip) => &tip.header,
         }
     }
@@ -61,6 +77,7 @@ impl Finality {
     fn certificate(&self) -> &FinalityCertificate {
         match &self.evidence {
             Evidence::Ruling(proof) => &proof.finality_certificate,
+            Evidence::OldTip(tip) => &tip.certificate,
             Evidence::Tip(tip) => &tip.certificate,
         }
     }
@@ -82,13 +99,8 @@ impl Finality {
                 RulingKind::Final => Ok(()),
                 other => Err(ProofError::NotFinal(other)),
             },
-            Evidence::Tip(tip) if tip.chain.finalized != tip.header.tip() => {
-                Err(ProofError::OtherBlock)
-            }
-            Evidence::Tip(tip) if tip.witness.root(&tip.chain) == Some(relay_header.state) => {
-                Ok(())
-            }
-            Evidence::Tip(_) => Err(ProofError::NotInState),
+            Evidence::OldTip(tip) => tip.verify(&tip.chain.clone().into(), relay_header.state),
+            Evidence::Tip(tip) => tip.verify(&tip.chain, relay_header.state),
         }
     }
 }

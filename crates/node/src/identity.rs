@@ -2,15 +2,27 @@
 
 use crate::{Config, keyfile};
 use anyhow::{Context, ensure};
-use lattice_protocol::{ValidatorIndex, ValidatorKeys, ValidatorSet};
+use lattice_protocol::{Genesis, GenesisError, ValidatorIndex, ValidatorKeys, ValidatorSet};
 use std::{path::Path, sync::Arc};
 
-/// Reads a `genesis.json`. See also [`lattice_protocol::Genesis::check_possession`].
+/// Reads a `genesis.json` that this software can run. See also [`Genesis::check_possession`].
 pub fn read_genesis(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+    read_checked(path, Genesis::check_current)
+}
+
+/// The same for an epoch that is to hand its chains over. It may run on an earlier release.
+pub fn read_predecessor(path: &Path) -> anyhow::Result<Arc<ValidatorSet>> {
+    read_checked(path, Genesis::check_reachable)
+}
+
+fn read_checked(
+    path: &Path,
+    check: fn(&Genesis) -> Result<(), GenesisError>,
+) -> anyhow::Result<Arc<ValidatorSet>> {
     let unusable = || format!("cannot use the genesis {}", path.display());
     let json = lattice_files::read_text(path).with_context(unusable)?;
     let validator_set = ValidatorSet::from_json(json.as_bytes()).with_context(unusable)?;
-    validator_set.genesis().check_current().with_context(unusable)?;
+    check(validator_set.genesis()).with_context(unusable)?;
     Ok(validator_set)
 }
 

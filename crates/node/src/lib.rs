@@ -22,7 +22,7 @@ pub mod tape;
 pub mod words;
 
 pub use config::{Config, ConfigError};
-pub use identity::{Identity, read_genesis};
+pub use identity::{Identity, read_genesis, read_predecessor};
 pub use process::{found, keep_disk_threads, run, run_as, stop_signal};
 pub use seams::{Parts, Seams};
 pub use successor::found_successor;

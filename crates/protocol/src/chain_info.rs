@@ -1,7 +1,8 @@
 //! A chain's tips and terms, as clients see them.
 
 use crate::{
-    Allowance, ChainName, Digest, Header, Limits, PublicKey, Terms, Tip, ValidatorIndex, queue,
+    Allowance, ChainName, Digest, Header, Limits, PublicKey, Terms, Tip, ValidatorIndex, frozen,
+    queue,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,7 @@ impl RulesInfo {
 #[derive(
     Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
 )]
+#[serde(remote = "Self")]
 pub struct ChainInfo {
     pub name: ChainName,
     /// Its newest final block. Number 0 is the parent of its first.
@@ -86,6 +88,31 @@ pub struct ChainInfo {
     /// How much of its module quota is used.
     pub module_bytes: u64,
     pub upload: Option<UploadInfo>,
+    /// What a validator of version 2 or 3 has said, if the other members only restate that.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub old: Option<Box<frozen::ChainInfo>>,
+}
+
+impl Serialize for ChainInfo {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for ChainInfo {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "that is not a chain's tips and terms")]
+        enum OfAnyVersion {
+            Current(#[serde(with = "ChainInfo")] ChainInfo),
+            Old(frozen::ChainInfo),
+        }
+        Ok(match OfAnyVersion::deserialize(from)? {
+            OfAnyVersion::Current(info) => info,
+            OfAnyVersion::Old(info) => info.into(),
+        })
+    }
 }
 
 /// A module that is being uploaded.
@@ -110,7 +137,8 @@ pub struct UploadInfo {
 impl ChainInfo {
     /// The state root covers this, with no backers named, so a new field changes that format.
     pub fn digest(&self) -> Digest {
-        Digest::of("chain info", self)
+        // Its kind is not that of the old versions, so no bytes can be read both ways.
+        self.old.as_ref().map_or_else(|| Digest::of("chain view", self), |old| old.digest())
     }
 
     /// How many chain updates its owner and the registrar have given it.

@@ -165,6 +165,14 @@ impl ValidatorSet {
         if self.is_old() { self.epoch().saturating_add(1) } else { own }
     }
 
+    /// Whether its chains come from a program of an earlier version, and so in [that format](crate::frozen).
+    pub fn follows_old(&self) -> bool {
+        self.genesis()
+            .follows
+            .as_ref()
+            .is_some_and(|it| it.version_since.is_none_or(|since| since == it.epoch))
+    }
+
     pub fn opening(&self) -> Option<&Opening> {
         self.genesis().follows.as_ref().map(|follows| &follows.opening)
     }

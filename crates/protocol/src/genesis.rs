@@ -218,6 +218,11 @@ impl Genesis {
         is_current.then_some(()).ok_or(GenesisError::EarlierRelease(self.version))
     }
 
+    /// Whether this software can read from its validators, and follow them into a later epoch.
+    pub fn check_reachable(&self) -> Result<(), GenesisError> {
+        if self.is_first_release() { self.check_current() } else { Ok(()) }
+    }
+
     /// Such a network cannot name a successor, and its validators prove nothing but rulings.
     pub fn is_first_release(&self) -> bool {
         self.version == format::FIRST_GENESIS.version

@@ -33,6 +33,7 @@ impl Chain {
                 module_bytes: upload.module_bytes,
                 received: upload.received(),
             }),
+            old: None,
         }
     }
 }

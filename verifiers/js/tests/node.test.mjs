@@ -30,6 +30,15 @@ test("it agrees with every vector", async () => {
   assert.ok(played > 400);
 });
 
+test("it verifies what the programs of versions 2 and 3 have proven", () => {
+  for (const folder of ["../release-2/", "../release-3/"]) {
+    const first = readGenesis(read(`${folder}genesis.json`));
+    const next = readGenesis(read(`${folder}next.genesis.json`));
+    assert.equal(verify(first, read(`${folder}proof.json`)).epoch, 1);
+    for (const trusted of [first, next]) assert.equal(verify(trusted, read(`${folder}next.proof.json`)).epoch, 2);
+  }
+});
+
 // Bug 2024.
 test("a later genesis gives one URL for each earlier validator", () => {
   const file = JSON.parse(read("third.genesis.json"));

@@ -8,7 +8,7 @@ use lattice_client::printable;
 use lattice_files as files;
 use lattice_node::{
     ceremony::{self, Card, Outcome, Plan, Timeouts},
-    keyfile, logs, read_genesis,
+    keyfile, logs, read_genesis, read_predecessor,
 };
 use lattice_protocol::{Digest, Machines, Params, PublicKey, Seed, ValidatorKeys, format};
 use serde_json::{Value, json};
@@ -114,7 +114,7 @@ fn plan(gather: Gather) -> anyhow::Result<Digest> {
     }
     let mut params = gather.caps.apply(Params::with_block_time(gather.block_time_ms));
     let (mut registrar, mut following) = (gather.registrar, None);
-    if let Some(first) = gather.follows.genesis.as_deref().map(read_genesis).transpose()? {
+    if let Some(first) = gather.follows.genesis.as_deref().map(read_predecessor).transpose()? {
         let runtime = tokio::runtime::Runtime::new()?;
         let client = Client::new(first.clone());
         let old = runtime.block_on(follows::locate(&client))?;

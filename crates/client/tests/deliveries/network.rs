@@ -90,6 +90,7 @@ impl Network {
             suspended: false,
             module_bytes: 0,
             upload: None,
+            old: None,
         };
         Self { validator_set, info, net }
     }

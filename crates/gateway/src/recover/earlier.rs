@@ -143,7 +143,9 @@ impl Gateway {
 
     /// The twin counts as held, so it is run and queued before anything new is signed.
     async fn hold_twin(&self, old: &Header, parent: Tip, bundle: Bytes) {
-        let (validator_set, header) = (self.client.validator_set().clone(), old.clone());
+        let renamed = self.ledger.borrow().terms.as_ref().map(|it| it.renamed(old.rules)).ok();
+        let header = Header { rules: renamed.unwrap_or(old.rules), ..old.clone() };
+        let validator_set = self.client.validator_set().clone();
         let twin =
             blocking(move || lattice_client::twin(&validator_set, &header, parent, &bundle)).await;
         self.epoch.originals.lock().insert(twin.id(), old.id());

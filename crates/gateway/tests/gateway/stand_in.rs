@@ -95,6 +95,7 @@ impl Validators {
             suspended: false,
             module_bytes: 0,
             upload: None,
+            old: None,
         };
         let (set, script) = (ValidatorSet::new(genesis).unwrap(), Box::new(|_, _: &[&str]| None));
         let this = Arc::new(Self {

@@ -5,6 +5,7 @@ mod depots;
 mod forgeries;
 mod liars;
 mod piles;
+mod releases;
 mod rules;
 #[path = "../../../client/tests/support/signing.rs"]
 mod signing;

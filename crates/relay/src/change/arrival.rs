@@ -75,7 +75,7 @@ impl State {
         let (disabled, most) = (self.disabled.len(), validator_set.thresholds().faulty());
         Rejection::at_most("the most disabled validators", disabled as u64, most as u64)?;
 
-        let (away, mut full) = (record::thaw(records)?, self.clone());
+        let (away, mut full) = (record::thaw(validator_set, records)?, self.clone());
         for (name, chain) in away.iter() {
             full.vet_registration(validator_set, &chain.registration())?;
             full.chains.edit().insert(name.clone(), chain.clone());
@@ -217,8 +217,9 @@ impl Draft<'_> {
         let state = &mut self.state;
         let Arrivals { away, progress } = state.changes.arrivals.as_mut().expect("it was vetted");
         let new = arrival.leaves.iter().filter_map(|leaf| Some((leaf, away.get(&leaf.chain)?)));
-        let chains: Option<Vec<_>> =
-            new.map(|(leaf, awaited)| record::arrived(&leaf.record, awaited)).collect();
+        let chains: Option<Vec<_>> = new
+            .map(|(leaf, awaited)| record::arrived(self.validator_set, &leaf.record, awaited))
+            .collect();
         let chains = chains.ok_or(Rejection::OutOfRange("an arriving chain's record"))?;
 
         self.arrivals += 1;

@@ -7,6 +7,7 @@ mod adoption;
 mod arrival;
 mod closing;
 mod locations;
+mod old_record;
 mod record;
 #[cfg(feature = "testing")]
 mod testing;

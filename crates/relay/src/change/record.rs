@@ -1,12 +1,13 @@
 //! What of a chain crosses into the next epoch.
 
+use super::old_record;
 use crate::{
     Chain, Rejection, State,
     modules::{Chains, read_chains, write_chains},
     shared::Shared,
 };
 use bytes::Bytes;
-use lattice_protocol::{Registration, Rules, decode, encode};
+use lattice_protocol::{Registration, Rules, ValidatorSet, decode, encode};
 
 impl Chain {
     /// The chain as the next epoch gets it. What is not copied here begins anew there: its buckets,
@@ -55,8 +56,13 @@ pub(super) fn freeze(state: &State) -> Bytes {
     records.into()
 }
 
-pub(super) fn thaw(mut records: &[u8]) -> Result<Chains, Rejection> {
-    read_chains(&mut records).map_err(|_| Rejection::OutOfRange("the opening's list of chains"))
+pub(super) fn thaw(validator_set: &ValidatorSet, mut records: &[u8]) -> Result<Chains, Rejection> {
+    let chains = if validator_set.follows_old() {
+        old_record::thaw(records)
+    } else {
+        read_chains(&mut records).ok()
+    };
+    chains.ok_or(Rejection::OutOfRange("the opening's list of chains"))
 }
 
 /// Modules and uploads cannot change after an adoption, so only the opening has them.
@@ -69,7 +75,10 @@ pub(super) fn leaf(old: &Chain) -> Bytes {
 }
 
 /// The chain of a `leaf`, with what it lacks taken from the same chain in the opening.
-pub(super) fn arrived(leaf: &[u8], awaited: &Chain) -> Option<Chain> {
+pub(super) fn arrived(validator_set: &ValidatorSet, leaf: &[u8], awaited: &Chain) -> Option<Chain> {
+    if validator_set.follows_old() {
+        return old_record::arrived(validator_set, leaf, awaited);
+    }
     let mut chain: Chain = decode(leaf).ok().filter(|it: &Chain| it.name == awaited.name)?;
     for rules in chain.schedule.all_mut() {
         *rules = awaited.all_rules().find(|whole| whole.hash == rules.hash)?.clone();

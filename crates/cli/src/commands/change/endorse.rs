@@ -3,7 +3,7 @@
 use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::ensure;
 use lattice_client::{Client, Code};
-use lattice_node::{Config, Identity, read_genesis};
+use lattice_node::{Config, Identity, read_predecessor};
 use lattice_protocol::{
     Change, ChangeInfo, Endorsement, PhaseInfo, Proposal, Signed, SigningKey, ValidatorIndex,
 };
@@ -26,7 +26,8 @@ pub struct Withdraw {
 impl Withdraw {
     pub fn run(self) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
-        let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
+        let identity =
+            Identity::new(read_predecessor(&config.genesis)?, secrets::read(&config.keys)?)?;
         let endorser = Endorser::new(identity.me, identity.keys.seed.identity());
         let client = config.client(identity.validator_set);
         let withdrawing = telling_outages(&client, endorser.endorse(&client, None, 0));

@@ -18,7 +18,7 @@ use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
     Config, Identity,
     ceremony::{Error, Outcome, Plan, Timeouts, attend, observe},
-    keyfile, logs, read_genesis,
+    keyfile, logs, read_genesis, read_predecessor,
 };
 use lattice_protocol::{Digest, Seed, ValidatorSet};
 use std::{
@@ -76,15 +76,11 @@ impl Join {
             follows.context("that plan founds a new network; use `lattice ceremony attend`")?;
         self.sockets.behind_a_proxy = follows.default_api();
         let former = self.config.as_deref().map(Config::load).transpose()?;
-        let old = former.as_ref().map(|config| read_genesis(&config.genesis)).transpose()?;
+        let old = former.as_ref().map(|config| read_predecessor(&config.genesis)).transpose()?;
         ensure!(
             old.iter().all(|old| follows.follows(old)),
             "that plan follows genesis {}, and not your validator's with its keys",
             follows.predecessor
-        );
-        ensure!(
-            old.iter().all(|old| plan.version() >= old.genesis().version),
-            "that plan would lower the version of the genesis; make another with this release"
         );
         let former_key = former.as_ref().map(|config| config.keys.clone());
         let key = self.key.clone().or(former_key.clone()).context("a key is needed")?;
