@@ -1,6 +1,7 @@
-"""A network of version 2 is upgraded by the changelog's steps, one process at a time. cases.py runs it."""
+"""A running network of version 2 or 3 hands its chains to this release, by the steps of docs/upgrading.md."""
 
 import json
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -8,38 +9,12 @@ from typing import Any
 
 import releases
 from acts import each
-from kept_mail_cases import change_validators, hand_over, mailboxes, remit, says, two_banks
+from kept_mail_cases import change_validators, hand_over, has_inherited_a_proof, mailboxes, remit, says, two_banks
 from mail_cases import Bank, haunt, is_sound
 from net import LATTICE, Net, Server
 from pages import keep_archive
 from postman import Chain, head_after, sending, until
 from registry import case
-
-
-def install(net: Net, programs: Path) -> None:
-    """As a package does it: a running process keeps its old program."""
-    (link := net.folder / "bin.new").symlink_to(programs)
-    net.program = str(link.replace(net.folder / "bin") / "lattice")
-
-
-def restart(server: Server) -> None:
-    server.kill(signal.SIGTERM)
-    server.start()
-
-
-def wait_until_ready(server: Server) -> None:
-    """A closed epoch's validator of version 2 is never ready, so its status tells."""
-
-    def is_ready() -> bool:
-        answer = server.net.ask(server, "/readyz")
-        has_closed = (answer["got"] or {}).get("code") == "moved"
-        return bool(answer["status"] == 200 or has_closed and server.net.ask(server, "/v1/status")["got"]["synced"])
-
-    until(f"{server.name} is ready", is_ready)
-
-
-def is_upgraded(server: Server) -> bool:
-    return Path(f"/proc/{server.process.pid}/exe").samefile(LATTICE)
 
 
 def post(chain: Chain, body: bytes, query: str) -> tuple[str, bytes]:
@@ -52,138 +27,184 @@ def post(chain: Chain, body: bytes, query: str) -> tuple[str, bytes]:
 class Sender:
     """A chain with an archive. Each of its blocks sends the shop one message."""
 
-    def __init__(self, net: Net) -> None:
-        self.chain = Chain(net, "bank", "", "--burst", 1, every_ms=1000)
+    def __init__(self, net: Net, name: str) -> None:
+        self.chain = Chain(net, name, "", "--burst", 1, every_ms=1000)
         keep_archive(self.chain.gateway)
         self.payloads: list[bytes] = []
-        self.bundles: dict[str, bytes] = {}  # Of all blocks that got 200, by their ids.
+        self.bundles: dict[str, bytes] = {}  # Of all blocks that got 200, by the ids that they got.
 
     def send(self, query: str = "&wait=final") -> None:
         self.payloads.append(b"payment %d" % len(self.payloads))
         self.bundles.update([post(self.chain, sending([("shop", self.payloads[-1])]), query)])
 
-    def expect_all_at_the_validators(self) -> None:
-        net = self.chain.net
-        for block, bundle in self.bundles.items():
-            assert net.cli("fetch", block, "--out", "bundle")["code"] == 0
-            assert (net.folder / "bundle").read_bytes() == bundle
-            assert net.cli("fetch", block, "--proof")["got"]["ruling"]["block"] == block
-
-    def expect_all_at_the_gateway(self) -> None:
-        net = self.chain.net
+    def expect_all_at_the_gateway(self) -> list[Any]:
+        """Each is final once, in its place, and is found by its first id. Gives the proofs, which verify with the first genesis."""
+        net, proofs = self.chain.net, []
         for number, (block, bundle) in enumerate(self.bundles.items(), 1):
             proof = self.chain.insist(f"/final/{number}?wait_ms=60000")
-            assert proof.json()["ruling"]["block"] == block
-            assert self.chain.insist(f"/v1/blocks/{block}/bundle").body == bundle
+            final = proof.json()["ruling"]["block"]
+            assert self.chain.insist(f"/v1/blocks/{block}").json()["id"] == final
+            assert self.chain.insist(f"/v1/blocks/{final}/bundle").body == bundle
             (net.folder / "proof.json").write_bytes(proof.body)
-            net.must("verify", "--genesis", net.genesis, "proof.json")
+            assert net.must("verify", "--genesis", net.genesis, "proof.json") == final
+            proofs.append(proof.json())
+        return proofs
+
+    def expect_all_everywhere(self, genesis: Path, validator: Server) -> None:
+        net, proofs = self.chain.net, self.expect_all_at_the_gateway()
+        assert {it["version"] for it in proofs} == {1, 2}
+        for proof, bundle in zip(proofs, self.bundles.values()):
+            block = proof["ruling"]["block"]
+            assert net.cli("fetch", block, "--out", "bundle", genesis=genesis)["code"] == 0
+            assert (net.folder / "bundle").read_bytes() == bundle
+            assert net.cli("fetch", block, "--proof", genesis=genesis)["got"]["header"] == proof["header"]
+            status = until("it answers", lambda: (it := net.ask(validator, f"/v1/blocks/{block}"))["status"] == 200 and it)
+            assert status["got"]["stage"] == "final"
 
 
 def offences(net: Net, server: Server) -> Any:
     return until("it has the evidence", lambda: (it := net.ask(server, "/v1/offences"))["status"] == 200 and it["got"])
 
 
-def rise(net: Net, seats: dict[int, Server], bank: Sender) -> None:
-    """The same validators change to version 3. One team has not upgraded yet, nor has a verifier."""
-    net.step("a change takes the genesis to version 3")
-    install(net, releases.programs(2))
-    late = Chain(net, "late", "", "--burst", 1, every_ms=1000)
-    late.make(b"")
-    queued = [post(late, b"", "")[0] for _ in range(20)]
-    late.gateway.pause()
-    install(net, Path(LATTICE).parent)
-    for _ in range(12):
-        bank.send("")
-    third = list(change_validators(net, seats, list(seats), 3).values())
-    late.gateway.resume()
-    versions = [json.loads((it.home / "genesis.json").read_text())["version"] for it in (seats[0], third[0])]
-    assert versions == [2, 3] and offences(net, third[0])
-    bank.send()
-    bank.expect_all_at_the_gateway()
-    bank.expect_all_at_the_validators()
-    old = [releases.programs(2) / "lattice", "verify", "--genesis", net.genesis, "proof.json"]
-    subprocess.run(old, cwd=net.folder, check=True, capture_output=True)
-
-    net.step("the gateway that was upgraded too late has kept its queue")
-    assert not is_upgraded(late.gateway) and list(late.gateway.data.glob("**/queue/*"))
-    restart(late.gateway)
-    for number, block in enumerate(queued, 2):
-        assert late.insist(f"/final/{number}?wait_ms=60000").json()["ruling"]["block"] == block
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
 
 
-@case("long")
-def upgrade(net: Net) -> bool:
-    """Final and queued blocks, messages, an archive, ledgers, an offence and three epochs are all kept."""
-    install(net, releases.programs(2))
+def refuses(server: Server) -> None:
+    """The new program is started in the place of this old one. It prints the steps, and changes nothing."""
+    server.kill(signal.SIGTERM)
+    before = contents(server.home)
+    words = server.command[1:] if server in server.net.gateways else ["validator", "--config", f"{server.home}/config.toml"]
+    done = subprocess.run([LATTICE, *words], capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and "docs/upgrading.md" in done.stderr, done
+    assert contents(server.home) == before
+    server.start()
+    assert server.whole()
+
+
+def move(gateway: Server, genesis: Path) -> None:
+    gateway.kill(signal.SIGTERM)
+    old = gateway.data.rename(gateway.home / "old")
+    gateway.net.must("migrate", "gateway", "--genesis", genesis, old, gateway.data)
+    gateway.command[0] = LATTICE
+    gateway.command[gateway.command.index("--genesis") + 1] = str(genesis)
+    gateway.start()
+    assert gateway.whole()
+
+
+def upgrade(net: Net, version: int, members: list[int]) -> bool:
+    """Final and queued blocks, an upgrade, messages, archives, ledgers and an offence all cross, from an old network's second epoch."""
+    net.program = str(releases.programs(version) / "lattice")
     net.found({5: ["back-invalid"], 6: ["back-invalid"]})
-    shop, idle, bank = Chain(net, "shop", "bank"), Chain(net, "idle", ""), Sender(net)
-    east, west = two_banks(net)
+    shop, idle, bank = Chain(net, "shop", "bank"), Chain(net, "idle", ""), Sender(net, "bank")
+    late, (east, west) = Sender(net, "late"), two_banks(net)
     haunt(net, "idle", "shop")
     idle.make(sending([("shop", b"unfetched")]))
     bank.send()
     first = shop.make(b"", until("it has come", lambda: shop.peer("bank").get("ready") and "take=bank:1"))
-    bank.send()
     says(east, 0, *remit("bob.key", 250))
     says(west, 0, "receive")
     evidence = offences(net, net.v[0])
     seats = change_validators(net, dict(enumerate(net.honest)), [0, 1, 2, 3, 4, 7], 2)
-    second = list(seats.values())
-    bank.send()
+    for sender in (bank, late):
+        sender.send()
     says(east, 0, *remit("bob.key", 30))
-    assert offences(net, second[0]) and not any(map(is_upgraded, net.v + net.gateways))
+    assert offences(net, seats[0])
 
-    net.step("the validators restart, and the chain goes on in every mix of versions")
-    install(net, Path(LATTICE).parent)
-    for server in second + net.honest:
-        restart(server)
-        wait_until_ready(server)
-        assert is_upgraded(server)
-        bank.send()
-
-    net.step("the gateways restart, with LATTICE_NO_TOKEN=true")
-    for _ in range(12):
+    net.step("one gateway is cut off with a queue that an order has overtaken, and another is busy at the closing")
+    for _ in range(10):
+        late.send("")
+    late.chain.gateway.kill()
+    assert net.cli("chain", "limits", "late", "--fuel", 1_100_000_000, "--key", "registrar.key")["code"] == 0
+    refuses(shop.gateway)
+    for _ in range(30):
         bank.send("")
-    bank.chain.gateway.kill(signal.SIGTERM)
-    assert list(bank.chain.gateway.data.glob("epoch-2/queue/*"))
-    for server in net.gateways:
-        restart(server)
-        assert server.whole() and is_upgraded(server)
-    bank.send()
-    bank.expect_all_at_the_gateway()
-    bank.expect_all_at_the_validators()
+    net.program = LATTICE
+    new = list(change_validators(net, seats, members, 3).values())
+    genesis = net.folder / "new.json"
+    net.must("change", "status", "--genesis", net.genesis, "--save", genesis)
+    assert json.loads(genesis.read_text())["version"] == 4
+
+    net.step("the gateways have kept their queues, and are moved")
+    assert all(list(it.chain.gateway.data.glob("epoch-2/queue/*")) for it in (bank, late))
+    for gateway in net.gateways:
+        move(gateway, genesis)
+    for sender in (bank, late):
+        sender.send()
+        sender.expect_all_everywhere(genesis, new[0])
 
     until("all have come", lambda: shop.peer("bank")["ready"] == len(bank.payloads) - 1)
     taken = [("bank", number, payload) for number, payload in enumerate(bank.payloads)][1:]
     assert shop.make(b"")["head"] == head_after(first["head"], taken, b"")
     assert hand_over(idle, shop, 0) == [b"unfetched"]
-
     says(east, 0, *remit("bob.key", 4))
     until("both have come", lambda: west.chain.peer("east")["ready"] == 2)
     says(west, 0, "receive")
     assert east.command("balance", "ann.key")["balance"] == Bank.FUNDS - 284
     assert west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 284
 
-    for server in second + net.honest:
+    for server in new:
         assert [it["offence"] for it in offences(net, server)] == [it["offence"] for it in evidence]
-    (net.folder / "offences.json").write_text(json.dumps(offences(net, second[0])))
+    (net.folder / "offences.json").write_text(json.dumps(offences(net, new[0])))
     net.must("verify", "--genesis", net.genesis, "--offences", "offences.json")
+    assert net.cli("chain", "show", "bank")["got"]["final"]["number"] == len(bank.bundles), "the first genesis still leads there"
+    return outlives_the_validators(bank)
 
-    net.step("the validators have taken up the mailbox that version 2 left only in a bundle")
-    kept = (idle.gateway.data / "mail/mailbox").read_bytes()
-    assert all(server.whole() and any(mailbox in kept for mailbox in mailboxes(server)) for server in second)
 
-    rise(net, seats, bank)
-    until("it has come", lambda: shop.peer("bank")["ready"] == len(bank.payloads) - 1 - len(taken))
-    says(east, 0, *remit("bob.key", 1))
-    until("it has come", lambda: west.chain.peer("east")["ready"] == 1)
-    says(west, 0, "receive")
-    assert west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 285
-
+def outlives_the_validators(sender: Sender) -> bool:
+    net, gateway = sender.chain.net, sender.chain.gateway
     net.step("the archive answers without any validator")
-    last = f"archive/final/0/{len(bank.bundles)}.json"
-    until("the archive is whole", (bank.chain.gateway.home / last).exists)
+    until("the archive is whole", (gateway.home / f"archive/final/0/{len(sender.bundles)}.json").exists)
     held = is_sound(net)
     each(Server.kill, net.v)
-    restart(bank.chain.gateway)
-    bank.expect_all_at_the_gateway()
+    gateway.kill(signal.SIGTERM)
+    gateway.start()
+    sender.expect_all_at_the_gateway()
     return bool(held)
+
+
+@case("long")
+def upgrade_from_2(net: Net) -> bool:
+    """The same validators go on."""
+    return upgrade(net, 2, [0, 1, 2, 3, 4, 7])
+
+
+@case("long")
+def upgrade_from_3(net: Net) -> bool:
+    """One validator leaves meanwhile, so the queued blocks are encoded anew."""
+    return upgrade(net, 3, [0, 1, 2, 3, 4])
+
+
+def retire(net: Net, version: int) -> bool:
+    """The old validators stop by themselves. An idle chain's proof, mailbox and message outlast them and its gateway's disk."""
+    net.n, net.retention_s, net.program = 4, 20, str(releases.programs(version) / "lattice")
+    net.found()
+    bank, shop, old = Chain(net, "bank", ""), Chain(net, "shop", ""), list(net.v)
+    block = bank.make(sending([("shop", b"payment")]))
+    refuses(old[0])
+    net.program = LATTICE
+    new = list(change_validators(net, dict(enumerate(old)), [0, 1, 2, 4], 2).values())
+    genesis = Path(shutil.copy(new[0].home / "genesis.json", net.folder / "new.json"))
+    until("all has been inherited", lambda: all(has_inherited_a_proof(it) and mailboxes(it) for it in new))
+    until("the old validators have retired", lambda: all(list(it.data.glob("retired.*")) for it in old), 400)
+    each(Server.kill, old)
+    proof = net.cli("fetch", block["id"], "--proof", genesis=genesis)["got"]
+    (net.folder / "proof.json").write_text(json.dumps(proof))
+    assert net.must("verify", "--genesis", net.genesis, "proof.json") == block["id"]
+    for gateway in net.gateways:
+        move(gateway, genesis)
+    assert hand_over(bank, shop, 0) == [b"payment"]
+    assert shop.make(b"")["head"] == head_after("0" * 64, [("bank", 0, b"payment")], b"")
+    bank.gateway.wipe()
+    bank.gateway.start()
+    return bool(bank.make(b"")["number"] == 2 and bank.peer("shop")["sent"] == 1)
+
+
+@case("long")
+def retire_from_2(net: Net) -> bool:
+    return retire(net, 2)
+
+
+@case("long")
+def retire_from_3(net: Net) -> bool:
+    return retire(net, 3)

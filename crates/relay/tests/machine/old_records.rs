@@ -103,7 +103,8 @@ fn every_chain_arrives_as_its_old_validators_have_shown_it() {
                 let is_allowed = |hash: &Digest| old.schedule.iter().any(|it| it.hash == *hash);
                 assert!(choices.iter().all(is_allowed), "{at} has a new choice");
             }
-            if !old.suspended {
+            // These headers have no mail.
+            if !old.suspended && net.state.chain(&old.name).unwrap().mailbox.is_none() {
                 let serial = net.include(&old.name);
                 net.approve(serial);
                 assert_eq!(net.state.chain(&old.name).unwrap().finalized.number, next);
