@@ -57,7 +57,8 @@ fn bare(chain: ChainInfo) -> InheritedChain {
 fn fit(charter: &ValidatorSet, chains: Vec<InheritedChain>) -> anyhow::Result<()> {
     let (mut genesis, opening) =
         (charter.genesis().clone(), Opening { chains, ..Opening::default() });
-    let any = Succession::after(charter, Vec::new());
+    let any =
+        Succession { version_since: Some(CARRIED_EPOCH), ..Succession::after(charter, Vec::new()) };
     genesis.follows = Some(Succession { epoch: CARRIED_EPOCH, seats: None, opening, ..any });
     State::genesis(&*ValidatorSet::new(genesis)?)?;
     Ok(())
