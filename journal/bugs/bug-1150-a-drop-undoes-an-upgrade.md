@@ -1,6 +1,6 @@
 # Bug 1150: a dropped block undoes an upgrade
 
-**Fixed in part.** The test of the core at d3265877 found it. The fix changes a rule of the relay chain, so it holds from [version 3 of the genesis](../decisions/epochs-and-versions/switching-on-a-rule.md) on.
+**Fixed.** The rest was only in version 2, which [no longer runs](../decisions/epochs-and-versions/one-version.md). The test of the core at d3265877 found it. The fix changes a rule of the relay chain, so it holds from [version 3 of the genesis](../decisions/epochs-and-versions/switching-on-a-rule.md) on.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 1572: a replaced module came back after 16 blocks under the new one
 
-**Fixed in part.** The test of the rules of version 3 found it with a hostile producer. It took new limits and then an upgrade, both without `--from`.
+**Fixed.** The rest was only in version 2, which [no longer runs](../decisions/epochs-and-versions/one-version.md). The test of the rules of version 3 found it with a hostile producer. It took new limits and then an upgrade, both without `--from`.
 
 **The cause.** A block ended only the outgoing rules that it could have named itself. Limits spare blocks beyond the window, so their sets outlived the upgrade's first block.
 

@@ -1,6 +1,6 @@
 # Bug 1602: a liar that pads its votes escapes punishment
 
-**Fixed in part.** The manual admitted it. Version 3 has the fix, and version 2 keeps its rule.
+**Fixed in part.** The manual admitted it. Version 2, which lacked the fix, no longer runs. What is left is in the last paragraph.
 
 One signature covers up to 256 verdicts, and is evidence only as a whole. The state keeps 2,048 verdicts of each validator. So eight padded votes in open trials fill that, and a ninth counts and leaves no evidence.
 It changes no outcome, since those need two thirds. Backings, approvals and accusations are always kept.
@@ -10,7 +10,7 @@ So the excess is at most two small ballots for each chain and validator, and eac
 
 **The cost** falls on a validator with 2,048 kept verdicts. It votes in one chain's trials in turn, and signs again if one of its disputes ends while the ballot is on its way.
 
-**The tests** are `a_liar_that_pads_its_votes_is_punished_for_a_false_one`, which failed before and still does under version 2, and `a_validator_whose_kept_votes_are_full_still_votes_in_every_trial`.
+**The tests** are `a_liar_that_pads_its_votes_is_punished_for_a_false_one`, which failed before, and `a_validator_whose_kept_votes_are_full_still_votes_in_every_trial`.
 
 These were ruled out on paper, and none was built.
 

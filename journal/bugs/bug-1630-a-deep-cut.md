@@ -1,6 +1,6 @@
 # Bug 1630: After a deep cut of the bundles, the blocks that it spares wait for minutes
 
-**Fixed in part.** A review of the orders found it by reading. Version 3 has the fix, and version 2 keeps its rule.
+**Fixed.** The rest was only in version 2, which [no longer runs](../decisions/epochs-and-versions/one-version.md). A review of the orders found it by reading. Version 3 has the fix, and version 2 keeps its rule.
 
 **The cause.** Unless a chain states a mean bundle, that is its limit. The mean changes at once, while the limit spares the queued blocks. Each of them then counted as many mean blocks against the rate.
 

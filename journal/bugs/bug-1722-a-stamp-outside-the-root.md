@@ -1,6 +1,6 @@
 # Bug 1722: The state's root leaves out a field that a rule reads
 
-**Fixed in part.** The test of version 3's rules found it by reading. It was not shown on real processes.
+**Fixed.** The rest was only in version 2, which [no longer runs](../decisions/epochs-and-versions/one-version.md). The test of version 3's rules found it by reading. It was not shown on real processes.
 
 Outgoing rules have a stamp. Version 2 lets an order pass by it, and version 3 ends outgoing rules by it. Only the root vouches for a snapshot, so a liar could hand out other stamps, and its victim would later compute another state.
 

@@ -1,6 +1,6 @@
 # Switching on a new rule of the relay chain
 
-The genesis names the rules, and a change of the validators switches them. [The formats](../../../docs/formats.md#versions-of-the-genesis) list what version 3 changes.
+The genesis names the rules, and a change of the validators switches them. Version 3 kept both sets of rules in one program. [Version 4 no longer does](one-version.md).
 
 ## The problem
 
