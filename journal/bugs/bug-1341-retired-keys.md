@@ -1,6 +1,7 @@
 # Bug 1341: retired keys can prove a block that never was
 
-**Open.** The manual admitted it. `a_later_genesis_refuses_a_block_that_retired_keys_invent` shows it, and is expected to fail.
+**Fixed.** A genesis now [takes no earlier epoch's word](../decisions/epochs-and-versions/retired-keys.md), and servers add the newer epoch's. The case `retired_validators_fork` and `a_later_genesis_refuses_a_block_that_retired_keys_invent` test it.
+The rest of this page is from when it was open. Its argument holds, and is why a stored proof needs its own genesis, an anchor or `--trust-epoch`.
 
 **How it shows.** Over two thirds of an earlier epoch's keys sign a proof in that epoch's name, and it verifies with every later genesis.
 So does a later block of a carried-over network, with any genesis but [the carried one](bug-1340-proofs-that-were-left-behind.md).

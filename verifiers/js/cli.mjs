@@ -10,11 +10,12 @@ import { readGenesisOnThreads } from "./threads.mjs";
 
 const USAGE = `Check a finality proof offline and print its block's id
 
-Usage: cli.mjs --genesis FILE [--block ID] [--checked-hash HASH] PROOF
+Usage: cli.mjs --genesis FILE [--block ID] [--trust-epoch N] [--checked-hash HASH] PROOF
 
   PROOF                From /v1/blocks/ID/proof. - is standard input
   --genesis FILE       The network's genesis file [env: LATTICE_GENESIS]
   --block ID           Pass only the proof of this block. By default, that of any final block passes
+  --trust-epoch N      Also take the word of this earlier epoch's validators, and of all after them
   --checked-hash HASH  The genesis must have this hash, and its keys have been checked before`;
 
 /** @type {(name: string, given?: string[]) => string | undefined} */
@@ -40,7 +41,13 @@ const read = (path) =>
 function command() {
   const text = /** @type {const} */ ({ type: "string", multiple: true });
   const { values, positionals } = parseArgs({
-    options: { genesis: text, block: text, "checked-hash": text, help: { type: "boolean", short: "h" } },
+    options: {
+      genesis: text,
+      block: text,
+      "trust-epoch": text,
+      "checked-hash": text,
+      help: { type: "boolean", short: "h" },
+    },
     allowPositionals: true,
   });
   if (values.help) return async () => USAGE;
@@ -50,10 +57,13 @@ function command() {
   ];
   if (!genesis || !proof) throw new Error("name a genesis and a proof");
   const [block, checkedHash] = [hash("--block", values.block), hash("--checked-hash", values["checked-hash"])];
+  const oldest = once("--trust-epoch", values["trust-epoch"]);
+  if (oldest !== undefined && !/^\d{1,9}$/.test(oldest)) throw new Error("--trust-epoch takes an epoch's number");
+  const trustEpoch = oldest === undefined ? undefined : Number(oldest);
   return async () => {
     const [trusted, file] = [await read(genesis), await read(proof)];
     const epoch = checkedHash ? readGenesis(trusted, { checkedHash }) : await readGenesisOnThreads(trusted);
-    return verify(epoch, file, { block }).id;
+    return verify(epoch, file, { block, trustEpoch }).id;
   };
 }
 

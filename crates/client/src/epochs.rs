@@ -46,10 +46,13 @@ impl Client {
         client
     }
 
-    /// The part of a query that spares a proof the links which this client has.
+    /// The part of a query that spares a proof the links which this client has, and its anchor.
     pub(crate) fn since(&self) -> String {
         match self.validator_set().epoch() {
-            epoch @ 2.. if self.validator_set().is_linked() => format!("since={epoch}&"),
+            epoch @ 2.. if self.validator_set().is_linked() => {
+                format!("since={epoch}&anchor=false&")
+            }
+            2.. => "anchor=false&".into(),
             _ => String::new(),
         }
     }

@@ -4,6 +4,7 @@
 //! finality proof or with an [`Undelivered`]. Up to a third of the validators may lie,
 //! so the [`Client`] believes only proofs, hashes, and what `faulty + 1` of them say.
 
+mod arrived;
 mod authorities;
 mod chain_updates;
 mod chains;
@@ -117,6 +118,7 @@ struct Shared {
     carried: Option<Arc<ValidatorSet>>,
     locations: Arc<Mutex<locations::Locations>>,
     memory: Arc<tokio::sync::watch::Sender<Memory>>,
+    arrivals: Mutex<arrived::Arrivals>,
     runner: Runner,
     fetched_rules: rules::Fetched,
 }
@@ -152,6 +154,7 @@ impl Client {
             carried: None,
             locations: Arc::default(),
             memory: Arc::default(),
+            arrivals: Mutex::default(),
             runner: Runner::default(),
             fetched_rules: rules::Fetched::default(),
         };

@@ -143,13 +143,17 @@ impl Client {
         let verified = blocking(move || {
             proof.verify_in_its_epoch(&validator_set).inspect_err(raise_alarm)?;
             let is_linked = validator_set.is_linked() || proof.genesis != validator_set.hash();
+            let proof = Proof { anchor: None, ..proof };
             is_linked.then(|| validator_set.linked(proof)).ok_or(ProofError::OtherGenesis)
         });
-        verified.await.inspect(|proof| self.remember_proof(proof)).map_err(|error| match error {
+        let proof = verified.await.map_err(|error| match error {
             // The old validators know no better.
             ProofError::LeftBehind if carried.is_some() => Code::NotFinal.because(error).into(),
             _ => Error::lie(error),
-        })
+        })?;
+        self.unless_left_behind(&proof).await?;
+        self.remember_proof(&proof);
+        Ok(proof)
     }
 
     /// The verified proof of a block's end, from one validator, which may wait for it.

@@ -129,7 +129,10 @@ impl Client {
         let proof = blocking(move || proof.verify(&validator_set).map(|()| proof))
             .await
             .map_err(Error::lie)?;
-        proof.ending().inspect(|ending| self.remember_proof(ending));
+        if let Some(ending) = proof.ending() {
+            self.unless_left_behind(ending).await?;
+            self.remember_proof(ending);
+        }
         let two_thirds = self.validator_set().thresholds().two_thirds();
         Ok(Some(match (proof.ending(), proof.place.timeline.clone()) {
             (Some(ending), timeline) => BlockStatus { timeline, ..BlockStatus::ruled(ending) },

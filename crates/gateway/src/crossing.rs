@@ -297,6 +297,10 @@ impl Reads for Newest {
         self.0.across(read).await
     }
 
+    async fn arrived_tip(&self, proof: &Proof) -> Option<lattice_protocol::ArrivedTip> {
+        self.0.newest().questions.client.arrived_tip(proof).await
+    }
+
     async fn poll_final_block(
         &self,
         name: &ChainName,

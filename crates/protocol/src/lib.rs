@@ -5,6 +5,7 @@
 //! To verify proofs, read a genesis with [`ValidatorSet::from_json`] and call [`Proof::verify`].
 //! That works with `default-features = false`, which leaves out the consensus engine.
 
+mod anchor;
 mod approval;
 mod attestation;
 mod beacon;
@@ -59,6 +60,7 @@ mod timeline;
 mod validator_set;
 mod word;
 
+pub use anchor::{Anchor, ArrivedTip};
 pub use approval::{Approval, ApprovalCertificate, Approvals, LooseApprovals};
 pub use attestation::{Attestation, AttestationVote, AttestationVotes, Attested, VOTE_TICKS};
 pub use beacon::{Beacon, BeaconShare, BeaconShares};

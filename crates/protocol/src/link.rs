@@ -229,7 +229,8 @@ impl ValidatorSet {
         links
     }
 
-    fn links(&self) -> Vec<Link> {
+    /// The links from the first genesis, as far as they are known.
+    pub fn links(&self) -> Vec<Link> {
         self.links_with(self.lineage.closing.get())
     }
 
@@ -296,7 +297,15 @@ impl ValidatorSet {
         proof: &Proof,
         check: impl FnOnce(&Self) -> Result<T, E>,
     ) -> Result<T, E> {
-        let links = &proof.links;
+        self.in_epoch(proof.genesis, &proof.links, check)
+    }
+
+    pub(crate) fn in_epoch<T, E: From<ProofError>>(
+        &self,
+        genesis: Digest,
+        links: &[Link],
+        check: impl FnOnce(&Self) -> Result<T, E>,
+    ) -> Result<T, E> {
         if !links.is_sorted_by(|one, next| one.epoch.checked_add(1) == Some(next.epoch)) {
             return Err(ProofError::OtherGenesis.into());
         }
@@ -309,7 +318,7 @@ impl ValidatorSet {
             }
         }
         let mut known = later.as_deref().into_iter().chain(self.ancestry());
-        let signers = known.find(|epoch| epoch.hash() == proof.genesis);
+        let signers = known.find(|epoch| epoch.hash() == genesis);
         let signers = signers.filter(|it| links.last().is_none_or(|last| last.epoch == it.epoch()));
         check(signers.ok_or(ProofError::OtherGenesis)?)
     }

@@ -2,8 +2,8 @@
 //! genesis.
 
 use crate::{
-    BlockId, Digest, Finalization, Header, Link, RelayHeader, Serial, ValidatorSet, Verdict,
-    format, merkle::climb,
+    Anchor, BlockId, Digest, Finalization, Header, Link, RelayHeader, Serial, ValidatorSet,
+    Verdict, format, merkle::climb,
 };
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,13 @@ pub enum ProofError {
     RivalLink,
     #[error("the proof is from the network that was carried over, of a block that was not")]
     LeftBehind,
+    #[error(
+        "the proof rests on the keys of epoch {0}, which have retired and could sign anything; fetch it \
+         again, or verify it with the genesis of that epoch"
+    )]
+    Retired(u32),
+    #[error("the proof's anchor does not lead from its block to a later epoch")]
+    NotAnchored,
     #[error("the ruling is about another block than the proof's header")]
     OtherBlock,
     #[error("the block's header is not of the format that the proof's version or its epoch has")]
@@ -204,6 +211,10 @@ pub struct Proof {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<Link>,
+    /// A later epoch's word on the block. A server adds it as it answers, and never stores it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchor: Option<Box<Anchor>>,
 }
 
 impl Proof {
@@ -247,7 +258,7 @@ impl Proof {
         Ok(self.ruling)
     }
 
-    /// The same, for a proof from any epoch of the network.
+    /// The same, for a proof from any epoch of the network. Retired keys count, and the anchor is not looked at.
     pub fn verify_in_its_epoch(&self, validator_set: &ValidatorSet) -> Result<Ruling, ProofError> {
         format::PROOF.check(self.version)?;
         let ruling = validator_set.in_epoch_of(self, |signers| self.verify_ruling(signers))?;
@@ -257,11 +268,32 @@ impl Proof {
         Ok(ruling)
     }
 
-    /// The block that it proves final, in any epoch of the network.
+    /// The block that it proves final, on the word of this epoch or a later one.
     pub fn verify(&self, validator_set: &ValidatorSet) -> Result<BlockId, ProofError> {
-        match self.verify_in_its_epoch(validator_set)? {
-            Ruling { kind: RulingKind::Final, block, .. } => Ok(block),
-            other => Err(ProofError::NotFinal(other.kind)),
+        self.verify_from(validator_set, validator_set.epoch())
+    }
+
+    /// The same, for a caller that trusts the keys of every epoch from the `oldest` on.
+    pub fn verify_from(
+        &self,
+        validator_set: &ValidatorSet,
+        oldest: u32,
+    ) -> Result<BlockId, ProofError> {
+        let Ruling { kind, block, .. } = self.verify_in_its_epoch(validator_set)?;
+        if kind != RulingKind::Final {
+            return Err(ProofError::NotFinal(kind));
         }
+        // Links may be left out only up to the verifier's own epoch.
+        let known =
+            || validator_set.ancestry().find(|it| it.hash() == self.genesis).map(|it| it.epoch());
+        let own = self
+            .links
+            .last()
+            .map(|link| link.epoch)
+            .or_else(known)
+            .ok_or(ProofError::OtherGenesis)?;
+        let newest =
+            self.anchor.as_ref().map_or(Ok(own), |it| it.verify(validator_set, (self, own)))?;
+        (newest >= oldest).then_some(block).ok_or(ProofError::Retired(newest))
     }
 }

@@ -57,6 +57,7 @@ fn proof(
         path: tree.path(2),
         finality_certificate,
         links: Vec::new(),
+        anchor: None,
     })
 }
 

@@ -63,6 +63,9 @@ pub enum OffenceError {
 impl Offence {
     /// Checks it against the genesis alone. `proof` is of the end of its dispute or trial.
     pub fn verify(&self, validator_set: &ValidatorSet, proof: &Proof) -> Result<(), OffenceError> {
+        if proof.anchor.is_some() {
+            return Err(ProofError::NotAnchored.into());
+        }
         validator_set.in_epoch_of(proof, |signers| self.verify_in(signers, proof))
     }
 

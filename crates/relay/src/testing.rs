@@ -329,6 +329,7 @@ impl Net {
             path: crate::Ruled::tree(&applied.ruled).path(2 * index),
             finality_certificate: self.seal(header),
             links: Vec::new(),
+            anchor: None,
         }
     }
 

@@ -4,7 +4,10 @@ use crate::{
     Chain, State,
     shared::{Commit, Shared},
 };
-use lattice_protocol::{ChainInfo, ChainName, Digest, StateWitness, UploadInfo, merkle::Tree};
+use lattice_protocol::{
+    Anchor, ArrivedTip, ChainInfo, ChainName, Digest, FinalityCertificate, StateWitness,
+    UploadInfo, ValidatorSet, merkle::Tree,
+};
 
 impl Chain {
     /// What a proof shows of it. That names no backers, since they change while the chain does not.
@@ -55,10 +58,35 @@ impl State {
         })
     }
 
-    /// Each chain's leaf is followed by that of its places.
+    /// The block with which a chain arrived, if it did and this epoch is open. `seal` must be this state's.
+    pub fn arrived_tip(
+        &self,
+        validator_set: &ValidatorSet,
+        name: &ChainName,
+        seal: FinalityCertificate,
+    ) -> Option<ArrivedTip> {
+        let tips = self.arrived_tips().filter(|_| self.moved_to().is_none())?;
+        let (place, (_, tip)) = tips.iter().enumerate().find(|(_, (other, _))| *other == name)?;
+        let index = 2 * self.chains.len() + place;
+        let anchor = Anchor {
+            genesis: validator_set.hash(),
+            descendants: Vec::new(),
+            index: index as u32,
+            path: self.chain_tree().path(index),
+            readers: self.readers.hash(),
+            state: self.digest(),
+            seal,
+            links: validator_set.links_with(self.closing()),
+        };
+        Some(ArrivedTip { number: tip.number, id: tip.id, anchor })
+    }
+
+    /// Each chain's leaf is followed by that of its places. Then come the tips with which chains arrived.
     fn chain_tree(&self) -> Tree {
         let leaves = |chain: &Shared<Chain>| [chain.hash(), self.places(chain).0.leaf()];
-        Tree::new(self.chains.values().flat_map(leaves).collect())
+        let tips = self.arrived_tips().into_iter().flatten();
+        let arrived = tips.map(|(name, tip)| Anchor::leaf(name, tip.number, tip.id));
+        Tree::new(self.chains.values().flat_map(leaves).chain(arrived).collect())
     }
 }
 

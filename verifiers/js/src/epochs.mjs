@@ -133,7 +133,7 @@ export function hasLeftBehind({ tips, links }, { genesis, header, ruling }) {
 
 /**
  * The epoch whose validators must have signed `proof`. Links alone prove nothing.
- * @type {(trusted: Epoch, proof: Proof) => Epoch}
+ * @type {(trusted: Epoch, proof: {genesis: string, links: Link[]}) => Epoch}
  */
 export function epochOf(trusted, { genesis, links }) {
   if (links.some((link, at) => link.epoch !== links[0].epoch + at)) throw new Refusal("other-genesis");

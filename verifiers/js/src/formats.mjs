@@ -115,6 +115,20 @@ export const link = struct({
   closing: option(closing),
 });
 
+const anchor = struct({
+  genesis: hash,
+  descendants: list(header),
+  index: u32,
+  path: list(hash),
+  readers: hash,
+  state: hash,
+  seal,
+  links: list(link),
+});
+
+/** @type {(it: Header) => string} */
+export const arrivedLeaf = (it) => digest("arrived", name.write(it.chain), u64.write(it.number), blockId(it));
+
 export const proof = struct({
   version: u8,
   genesis: hash,
@@ -124,6 +138,7 @@ export const proof = struct({
   path: list(hash),
   seal,
   links: unhashed(omitted(list(link), [])),
+  anchor: unhashed(omitted(option(anchor), null)),
 });
 
 const limits = struct({ fuel: u64, memory_bytes: u64, bundle_bytes: u32 }, OPEN);

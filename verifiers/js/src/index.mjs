@@ -28,10 +28,10 @@ function readProof(file) {
 
 /**
  * The root that the path leads to, unless a tree of that depth has no such index.
- * @type {(proof: Proof) => string | undefined}
+ * @type {(leaf: string, branch: {index: number, path: string[]}) => string | undefined}
  */
-function climb({ ruling, index, path }) {
-  let [node, place] = [digest("ruling", formats.ruling.write(ruling)), index];
+function climb(leaf, { index, path }) {
+  let [node, place] = [leaf, index];
   for (const sibling of path) {
     node = bytesToHex(blake3(hexToBytes(place % 2 ? sibling + node : node + sibling), { key: NODE_KEY }));
     place >>>= 1;
@@ -40,14 +40,33 @@ function climb({ ruling, index, path }) {
 }
 
 /**
+ * The number of the newest epoch that vouches for the block. The proof itself is of the epoch `own`.
+ * @type {(trusted: Epoch, proof: Proof, own: number) => number}
+ */
+function newestWord(trusted, { header, links, anchor }, own) {
+  if (!anchor) return own;
+  const later = epochOf(trusted, { genesis: anchor.genesis, links: [...links, ...anchor.links] });
+  const line = [header, ...anchor.descendants];
+  if (later.number <= own || anchor.descendants.some((it, at) => it.parent !== formats.blockId(line[at]))) {
+    throw new Refusal("not-anchored");
+  }
+  checkSeal(later, anchor.seal);
+  const chains = climb(formats.arrivedLeaf(line[line.length - 1]), anchor);
+  const root = chains && digest("state root", chains, anchor.readers, anchor.state);
+  if (root !== anchor.seal.headers[0].state) throw new Refusal("not-anchored");
+  return later.number;
+}
+
+/**
  * Returns only if `file` proves that a block of the network is final.
- * @param {Epoch} trusted From `readGenesis`. The proof may be from an earlier or a later epoch.
+ * @param {Epoch} trusted From `readGenesis`. The proof may be from a later epoch, or from an earlier one if it has an anchor.
  * @param {string | Uint8Array} file The proof's JSON, as it came.
- * @param {{block?: string}} [options] With `block`, only that id's proof passes.
+ * @param {{block?: string, trustEpoch?: number}} [options] With `block`, only that id's proof passes.
+ *   With `trustEpoch`, the retired keys of that epoch and of those after it count too.
  * @returns {{id: string, header: Proof["header"], epoch: number}}
  * @throws {Refusal}
  */
-export function verify(trusted, file, { block } = {}) {
+export function verify(trusted, file, { block, trustEpoch = trusted.number } = {}) {
   const proof = refusing("malformed", () => readProof(file));
   const [{ header, ruling, seal }, epoch] = [proof, epochOf(trusted, proof)];
   const hasFormat = formats.isOld(header) ? proof.version === 1 && epoch.number < epoch.linesSince : proof.version === 2;
@@ -55,9 +74,12 @@ export function verify(trusted, file, { block } = {}) {
   const id = formats.blockId(header);
   if (id !== ruling.block) throw new Refusal("other-block", "its ruling is not about its header");
   checkSeal(epoch, seal);
-  if (climb(proof) !== seal.headers[0].rulings) throw new Refusal("not-ruled");
+  const leaf = digest("ruling", formats.ruling.write(ruling));
+  if (climb(leaf, proof) !== seal.headers[0].rulings) throw new Refusal("not-ruled");
   if (ruling.kind !== "final") throw new Refusal("not-final", `it is ${ruling.kind}`);
   if (hasLeftBehind(trusted, proof)) throw new Refusal("left-behind");
+  const newest = newestWord(trusted, proof, epoch.number);
+  if (!(newest >= Math.min(trustEpoch, trusted.number))) throw new Refusal("retired", `they are those of epoch ${newest}`);
   if (block !== undefined && block !== id) throw new Refusal("other-block");
   return { id, header, epoch: epoch.number };
 }

@@ -7,6 +7,8 @@ const REASONS = {
   "rival-link": "the keys of an earlier epoch have signed a rival to its true successor",
   "left-behind": "the proof is from the network that was carried over, of a block that was not",
   "wrong-format": "the block's header is not of the format that the proof's version or its epoch has",
+  retired: "the proof rests on retired keys, which could sign anything; fetch it again, or verify it with its own genesis",
+  "not-anchored": "the proof's anchor does not lead from its block to a later epoch",
   "other-block": "the proof is of another block",
   "broken-chain": "the relay headers do not form a chain",
   "not-finalized": "no quorum of this genesis finalized the relay header",

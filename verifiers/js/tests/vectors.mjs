@@ -7,12 +7,12 @@ export async function play(read) {
   const [cases, epochs, wrong] = [JSON.parse(await read("cases.json")), new Map(), []];
   const names = new Set(cases.flatMap((it) => [it.genesis, it.proof]));
   const files = new Map(await Promise.all([...names].map(async (name) => [name, await read(name)])));
-  for (const { name, genesis, proof, edit = [0, 0, ""], block, refusal } of cases) {
+  for (const { name, genesis, proof, edit = [0, 0, ""], trust_epoch: trustEpoch, block, refusal } of cases) {
     const [base, [at, length, text]] = [files.get(proof), edit];
     let verdict;
     try {
       if (!epochs.has(genesis)) epochs.set(genesis, readGenesis(files.get(genesis)));
-      verdict = verify(epochs.get(genesis), base.slice(0, at) + text + base.slice(at + length)).id;
+      verdict = verify(epochs.get(genesis), base.slice(0, at) + text + base.slice(at + length), { trustEpoch }).id;
     } catch (error) {
       verdict = error instanceof Refusal ? error.code : error.stack;
     }

@@ -44,7 +44,8 @@ impl Archive {
     ) -> Result<Option<Proof>, DiskError> {
         let holds = |it: &Proof| {
             (&it.header.chain, it.header.number) == (&self.chain, number)
-                && it.verify(network).is_ok()
+                // It was taken while its epoch served.
+                && it.anchor.is_none() && it.verify_from(network, 1).is_ok()
         };
         for path in [WHOLE, ALONE].map(|kind| self.final_path(number, kind)) {
             let Some(json) = if_there(&path, fs::read(&path))? else { continue };

@@ -1,8 +1,11 @@
 //! The reads that validators and gateways both answer, and their part of the OpenAPI document.
 
 use super::{
-    Caller, Limits, Path, Query, events, history,
+    Caller, Limits, Path, Query,
+    anchors::Anchoring,
+    events, history,
     letters::{self, Wanted},
+    rate::Meter,
     send,
 };
 use crate::{
@@ -19,7 +22,9 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules};
+use lattice_protocol::{
+    ArrivedTip, BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules,
+};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use utoipa::{
@@ -75,6 +80,10 @@ pub trait Reads: Send + Sync + 'static {
     /// The header of a final block whose proof has expired, if the server keeps an archive with it.
     async fn kept_header(&self, _: &ChainName, _number: u64) -> Result<Option<Header>, Problem> {
         Ok(None)
+    }
+    /// The tip with which the chain of `proof` arrived in this server's epoch, if that proof is of an earlier one.
+    async fn arrived_tip(&self, _: &Proof) -> Option<ArrivedTip> {
+        None
     }
     /// For a server that answers from a copy of the state: waits until that has all that is final
     /// now. False if there is no such copy, so that reading again would bring nothing newer.
@@ -229,7 +238,7 @@ impl Wait {
     }
 }
 
-#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Since {
     /// The caller has this epoch's genesis, so the links that lead up to it are left out.
@@ -238,8 +247,16 @@ pub(super) struct Since {
 
 impl Since {
     pub fn trim(self, mut proof: Proof) -> Json<Proof> {
-        proof.links.retain(|link| Some(link.epoch) > self.since);
+        let later = proof.anchor.iter_mut().map(|anchor| &mut anchor.links);
+        for links in later.chain([&mut proof.links]) {
+            links.retain(|link| Some(link.epoch) > self.since);
+        }
         Json(proof)
+    }
+
+    /// Whether the caller is known to take this epoch's word.
+    pub fn has(self, epoch: u32) -> bool {
+        self.since.is_some_and(|since| since <= epoch)
     }
 }
 
@@ -302,18 +319,18 @@ async fn bundle(
 }
 
 /// A block's finality proof, for `lattice verify`.
-#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since),
+#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since, Anchoring),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn proof(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
-    Query(since): Query<Since>,
+    (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
+    meter: Option<Extension<Meter>>,
 ) -> Result<Json<Proof>, Problem> {
-    Ok(since.trim(only_final(
-        site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await?,
-    )?))
+    let ruling = site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await?;
+    site.anchored(only_final(ruling)?, (since, anchoring), meter).await
 }
 
 /// The proof of a block's end: final, invalid, orphaned or lapsed.
@@ -366,21 +383,22 @@ pub(super) fn send_json(limits: &Limits, json: Vec<u8>) -> Result<Response, Prob
 
 /// The finality proof of a chain's block, by number.
 #[utoipa::path(get, path = "/v1/chains/{name}/final/{number}",
-    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint, Since),
+    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint, Since, Anchoring),
     responses((status = 200, description = "Its proof", body = Proof)))]
 async fn final_block(
     State(site): State<Site>,
     Path((name, number)): Path<(ChainName, u64)>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
-    Query(since): Query<Since>,
+    (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
+    meter: Option<Extension<Meter>>,
 ) -> Result<Json<Proof>, Problem> {
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
-    site.denying((wait.time(), hint), |wait| site.reads.final_block(&name, number, wait))
-        .await
-        .map(|proof| since.trim(proof))
+    let proof =
+        site.denying((wait.time(), hint), |wait| site.reads.final_block(&name, number, wait));
+    site.anchored(proof.await?, (since, anchoring), meter).await
 }
 
 /// The relay chain's height, and whether the answers here are current.

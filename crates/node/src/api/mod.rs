@@ -3,6 +3,7 @@
 //! The reads that a gateway answers too are in [`lattice_http::server`], and `reads` supplies
 //! their answers. `hand_in` and `records` hold the routes that only validators have.
 
+mod arrived;
 mod chain_proof;
 mod change;
 mod courier;
@@ -113,6 +114,7 @@ struct Api {
         untaken::untaken_copy,
         chain_proof::chain_proof,
         chain_proof::voucher,
+        arrived::arrived,
         stage_proof::stage_proof,
         records::block_header,
         records::validators,
@@ -201,6 +203,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/blocks/{id}/stage", get(stage_proof::stage_proof))
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
+        .route("/v1/chains/{name}/arrived", get(arrived::arrived))
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
         .route("/v1/mailboxes", get(mailboxes::mailboxes))
         .route("/v1/mailboxes/{root}", get(idle_mailboxes::idle_mailbox))

@@ -25,7 +25,7 @@ fn refuses(vectors: &mut Vectors, on: [&str; 2], (pointer, how): (&str, &str), v
     vectors.case(&name, on, &text(&proof)).expect_err(&name);
 }
 
-fn every_field(vectors: &mut Vectors, on: [&str; 2], pointer: &str) {
+pub fn every_field(vectors: &mut Vectors, on: [&str; 2], pointer: &str) {
     let proof: Value = serde_json::from_str(&vectors.file(on[1])).unwrap();
     let mut change = |how: &str, value| refuses(vectors, on, (pointer, how), value);
     let mut inner = Vec::new();

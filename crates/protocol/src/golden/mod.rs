@@ -3,6 +3,7 @@
 mod edits;
 mod lines;
 mod networks;
+mod retired;
 mod signed;
 
 use crate as protocol;
@@ -19,6 +20,8 @@ struct Case {
     /// An offset in the proof's file, how many bytes go there, and what comes in their place.
     #[serde(skip_serializing_if = "Option::is_none")]
     edit: Option<(usize, usize, String)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trust_epoch: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     block: Option<BlockId>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -39,25 +42,33 @@ fn text(value: &impl Serialize) -> String {
     value.to_string()
 }
 
-fn judge(network: Option<&Arc<ValidatorSet>>, file: &str) -> Result<BlockId, &'static str> {
+fn judge(
+    network: Option<&Arc<ValidatorSet>>,
+    file: &str,
+    oldest: Option<u32>,
+) -> Result<BlockId, &'static str> {
     let network = network.ok_or("genesis")?;
     format::PROOF.check_json(file.as_bytes()).map_err(|_| "version")?;
     let is_exact = |it: &Proof| {
         serde_json::from_str::<Value>(file).is_ok_and(|given| text(&given) == text(it))
     };
     let proof = serde_json::from_str(file).ok().filter(is_exact).ok_or("malformed")?;
-    proof.verify(network).map_err(|error| match error {
-        ProofError::OtherGenesis => "other-genesis",
-        ProofError::RivalLink => "rival-link",
-        ProofError::LeftBehind => "left-behind",
-        ProofError::WrongFormat => "wrong-format",
-        ProofError::OtherBlock => "other-block",
-        ProofError::NotRuled => "not-ruled",
-        ProofError::BrokenChain => "broken-chain",
-        ProofError::NotFinalized => "not-finalized",
-        ProofError::NotFinal(_) => "not-final",
-        other => panic!("{other} has no code"),
-    })
+    oldest.map_or_else(|| proof.verify(network), |it| proof.verify_from(network, it)).map_err(
+        |error| match error {
+            ProofError::OtherGenesis => "other-genesis",
+            ProofError::RivalLink => "rival-link",
+            ProofError::LeftBehind => "left-behind",
+            ProofError::WrongFormat => "wrong-format",
+            ProofError::Retired(_) => "retired",
+            ProofError::NotAnchored => "not-anchored",
+            ProofError::OtherBlock => "other-block",
+            ProofError::NotRuled => "not-ruled",
+            ProofError::BrokenChain => "broken-chain",
+            ProofError::NotFinalized => "not-finalized",
+            ProofError::NotFinal(_) => "not-final",
+            other => panic!("{other} has no code"),
+        },
+    )
 }
 
 impl Vectors {
@@ -80,18 +91,39 @@ impl Vectors {
         self.case(name, on, &self.file(on[1])).expect(name);
     }
 
+    /// A genuine proof of `epoch` that has no anchor.
+    fn of_epoch(&mut self, name: &str, on: [&str; 2], epoch: u32) {
+        match epoch < self.networks[on[0]].epoch() {
+            true => self.valid_if_trusted(name, on, epoch),
+            false => self.valid(name, on),
+        }
+    }
+
+    /// It is refused by default.
+    fn valid_if_trusted(&mut self, name: &str, on: [&str; 2], epoch: u32) {
+        let file = self.file(on[1]);
+        assert_eq!(self.case(&format!("{name}, by default"), on, &file), Err("retired"));
+        self.trusting(name, on, &file, Some(epoch)).expect(name);
+    }
+
     fn forged(&mut self, name: &str, on: [&str; 2], forgery: &Proof, refusal: &str) {
         assert_eq!(self.case(name, on, &text(forgery)), Err(refusal), "{name}");
     }
 
+    fn case(&mut self, name: &str, on: [&str; 2], file: &str) -> Result<BlockId, &'static str> {
+        self.trusting(name, on, file, None)
+    }
+
     /// `file` is kept as an edit of the proof that is named.
-    fn case(
+    fn trusting(
         &mut self,
         name: &str,
         [genesis, proof]: [&str; 2],
         file: &str,
+        trust_epoch: Option<u32>,
     ) -> Result<BlockId, &'static str> {
-        let (base, verdict) = (self.file(proof), judge(self.networks.get(genesis), file));
+        let (base, verdict) =
+            (self.file(proof), judge(self.networks.get(genesis), file, trust_epoch));
         let start = base.bytes().zip(file.bytes()).take_while(|(a, b)| a == b).count();
         let ends = base[start..].bytes().rev().zip(file[start..].bytes().rev());
         let end = ends.take_while(|(a, b)| a == b).count();
@@ -101,6 +133,7 @@ impl Vectors {
             proof: format!("{proof}.proof.json"),
             edit: (base != file)
                 .then(|| (start, base.len() - start - end, file[start..file.len() - end].into())),
+            trust_epoch,
             block: verdict.ok(),
             refusal: verdict.err(),
         };

@@ -134,6 +134,7 @@ impl Epoch {
             path: tree.path(4),
             finality_certificate: self.seal(genesis, ruled, descendants),
             links: Vec::new(),
+            anchor: None,
         })
     }
 }

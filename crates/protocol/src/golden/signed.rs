@@ -21,6 +21,7 @@ pub fn add(vectors: &mut Vectors) {
     one_epoch(vectors, &first);
     unsound_geneses(vectors, &Epoch::first(4, Vec::new()));
     changes(vectors, &first);
+    super::retired::add(vectors, &first);
     first_release(vectors, &Epoch::first(5, vec![chain]));
     version_3(vectors, &first);
 }
@@ -30,7 +31,7 @@ fn version_3(vectors: &mut Vectors, first: &Epoch) {
     vectors.genesis("risen", &risen.file);
     vectors.proof("risen", &risen.proof());
     vectors.valid("from version 2 to version 3", ["first", "risen"]);
-    vectors.valid("from version 3 to version 2", ["risen", "plain"]);
+    vectors.valid_if_trusted("from version 3 to version 2", ["risen", "plain"], 1);
     vectors.valid("within version 3", ["risen", "risen"]);
 }
 
@@ -123,8 +124,12 @@ fn changes(vectors: &mut Vectors, first: &Epoch) {
         vectors.proof(proof, &epoch.proof());
     }
     for (genesis, ..) in epochs {
-        for (epoch, proof, _) in epochs {
-            vectors.valid(&format!("from the {genesis} epoch to the {epoch}"), [genesis, proof]);
+        for (epoch, proof, own) in epochs {
+            vectors.of_epoch(
+                &format!("from the {genesis} epoch to the {epoch}"),
+                [genesis, proof],
+                own.set.epoch(),
+            );
         }
     }
     let (on, proof) = (["first", "third"], third.proof());
@@ -217,8 +222,12 @@ fn first_release(vectors: &mut Vectors, today: &Epoch) {
         vectors.proof(name, &epoch.proof());
     }
     for (genesis, _) in epochs {
-        for (proof, _) in epochs {
-            vectors.valid(&format!("from the {genesis} epoch to the {proof}"), [genesis, proof]);
+        for (proof, own) in epochs {
+            vectors.of_epoch(
+                &format!("from the {genesis} epoch to the {proof}"),
+                [genesis, proof],
+                own.set.epoch(),
+            );
         }
     }
     let (strangers, rival) = (carried_by(&old, &later), carried_by(&old, &old));
@@ -236,15 +245,6 @@ fn first_release(vectors: &mut Vectors, today: &Epoch) {
         let name = format!("the old network's proof of {name}");
         vectors.forged(&name, ["carried", "old"], &late, "left-behind");
     }
-}
-
-/// A genesis is made before its predecessor closes, so it cannot say where the chains stood then.
-#[test]
-#[should_panic(expected = "retired keys proved it")] // Open bug 1341.
-fn a_later_genesis_refuses_a_block_that_retired_keys_invent() {
-    let first = Epoch::first(4, Vec::new());
-    let invented = first.ruling(Header { number: u64::MAX, ..header() }, RulingKind::Final, 0);
-    assert!(invented.verify(&first.next(1, 1).set).is_err(), "retired keys proved it");
 }
 
 /// Its opening has something in every field.

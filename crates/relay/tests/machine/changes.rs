@@ -462,7 +462,7 @@ fn proofs_verify_with_any_genesis_from_4_to_100_to_4_and_to_a_wholly_new_set() {
     }
     let verify = |proof: &Proof, epoch: usize| {
         let proof: Proof = serde_json::from_str(&serde_json::to_string(proof).unwrap()).unwrap();
-        proof.verify(&ValidatorSet::from_json(files[epoch].as_bytes()).unwrap())
+        proof.verify_from(&ValidatorSet::from_json(files[epoch].as_bytes()).unwrap(), 1)
     };
     for (earlier, proof) in proofs.iter().enumerate() {
         assert_eq!(proof.links.len(), earlier);

@@ -151,6 +151,7 @@ impl Archive {
                 path: tree.path(index as usize),
                 finality_certificate: finalized.finality_certificate.clone(),
                 links: Vec::new(),
+                anchor: None,
             };
             let (header, place) = (ruled.header.clone(), ruled.place());
             let record = BlockRecord { header, proof: Some(proof), place };

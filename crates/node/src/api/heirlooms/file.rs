@@ -34,7 +34,8 @@ impl Kept {
     pub async fn parse(json: Vec<u8>, own: Arc<ValidatorSet>) -> Self {
         blocking(move || {
             let mut kept: Self = serde_json::from_slice(&json).unwrap_or_default();
-            kept.tips.retain(|name, it| it.header.chain == *name && it.verify(&own).is_ok());
+            kept.tips
+                .retain(|name, it| it.header.chain == *name && it.verify_from(&own, 1).is_ok());
             kept.offences.take_if(|all| !are_proven(all, &own));
             kept
         })
