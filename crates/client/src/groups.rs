@@ -1,16 +1,13 @@
 //! Each chain's backing group, and how long its blocks have lately taken to be saved.
 
-use crate::{Client, Error, peers::Recent, warm::Warm};
+use crate::{Client, Error, warm::Warm};
 use futures::future::join_all;
-use lattice_policy::one_run::RecentCost;
+use lattice_producer::deliver::Savings;
 use lattice_protocol::{Candidate, ChainName, Header, ValidatorIndex};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
 };
-
-/// Saving a bundle of this size is expected to take twice as long as saving a tiny one.
-const DOUBLING_BYTES: f64 = 3e6;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -19,17 +16,11 @@ pub(crate) struct Group {
     spares: Vec<ValidatorIndex>,
     fetched: Option<Instant>,
     interval_ms: u32,
-    /// From a backer's agreement until the certificate, divided by the block's weight.
-    saving: Recent,
-    cost: RecentCost,
+    savings: Savings,
     warm: Warm,
 }
 
 pub(crate) type Groups = BTreeMap<ChainName, Group>;
-
-fn weight(header: &Header) -> f64 {
-    1.0 + f64::from(header.bundle_bytes) / DOUBLING_BYTES
-}
 
 impl Client {
     /// Finds a chain's backers and connects to them, so that its first block need not wait.
@@ -53,8 +44,8 @@ impl Client {
 
     /// How many backers the chain's next block is handed to.
     pub(crate) fn backer_count(&self, chain: &ChainName) -> usize {
-        let cost = self.with_group(chain, |group| group.cost);
-        cost.backers(self.validator_set().thresholds(), self.0.config.backers_at_work)
+        let thresholds = self.validator_set().thresholds();
+        self.with_group(chain, |group| group.savings.backers(&self.0.config, thresholds))
     }
 
     /// As [`Self::members`], but those with a good record and a warm connection come first.
@@ -110,16 +101,14 @@ impl Client {
 
     /// How long such a block should take to be saved.
     pub(crate) fn saving_time(&self, header: &Header) -> Duration {
-        let typical = self.with_group(&header.chain, |group| group.saving.typical());
-        typical.unwrap_or(self.silence()).mul_f64(weight(header))
+        let (bytes, first) = (header.bundle_bytes as usize, self.silence());
+        self.with_group(&header.chain, |group| group.savings.time(bytes, first))
     }
 
     /// See [`crate::Config::upload_ms`].
     pub(crate) fn upload_ms(&self, header: &Header) -> u64 {
-        let (quickest, interval_ms) =
-            self.with_group(&header.chain, |group| (group.saving.least(), group.interval_ms));
-        let quickest_ms = quickest.unwrap_or_default().mul_f64(weight(header)).as_millis() as u64;
-        self.0.config.upload_ms(header.bundle_bytes as usize, quickest_ms, interval_ms.into())
+        let (config, bytes) = (&self.0.config, header.bundle_bytes as usize);
+        self.with_group(&header.chain, |it| it.savings.upload_ms(config, bytes, it.interval_ms))
     }
 
     pub(crate) fn leads(&self, header: &Header) -> bool {
@@ -129,10 +118,8 @@ impl Client {
 
     pub(crate) fn note_saved(&self, candidate: &Candidate, took: Duration) {
         let header = &candidate.header.body;
-        self.with_group(&header.chain, |group| {
-            group.saving.add(took.div_f64(weight(header)));
-            group.cost.note(candidate);
-        });
+        let bytes = header.bundle_bytes as usize;
+        self.with_group(&header.chain, |group| group.savings.note(candidate, bytes, took));
         for backing in &candidate.backings {
             self.0.peers.lock().forgive(backing.body.validator);
         }

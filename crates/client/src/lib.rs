@@ -8,7 +8,6 @@ mod arrived;
 mod authorities;
 mod chain_updates;
 mod chains;
-mod choice;
 mod connections;
 mod copies;
 mod deliver;
@@ -44,12 +43,14 @@ pub mod workers;
 
 pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
-pub use choice::chosen;
 pub use connections::connections;
 pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
-pub use lattice_producer::deliver::{Config, machine};
+pub use lattice_producer::{
+    chosen,
+    deliver::{Config, machine},
+};
 pub use lines::{begins_a_line, has_body, is_body};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
 pub use memory::Memory;

@@ -1,33 +1,10 @@
 //! What a client has lately seen of each validator. It decides only whom to ask first.
 
+use lattice_producer::deliver::Recent;
 use lattice_protocol::{Thresholds, ValidatorIndex};
 use rand::seq::SliceRandom;
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 use tokio::time::Instant;
-
-const SAMPLES: usize = 32;
-
-/// The newest measurements of something.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Recent(VecDeque<Duration>);
-
-impl Recent {
-    pub fn add(&mut self, sample: Duration) {
-        self.0.push_front(sample);
-        self.0.truncate(SAMPLES);
-    }
-
-    pub fn least(&self) -> Option<Duration> {
-        self.0.iter().min().copied()
-    }
-
-    /// The median, which a slow third cannot move.
-    pub fn typical(&self) -> Option<Duration> {
-        let mut sorted: Vec<_> = self.0.iter().copied().collect();
-        sorted.sort_unstable();
-        sorted.get(sorted.len() / 2).copied()
-    }
-}
 
 pub(crate) struct Peers {
     /// When each last gave no answer, a false one, or did not do its work.

@@ -1,3 +1,204 @@
-//! What a chain's producer decides, without I/O.
+//! What a chain's producer decides, as a state machine without I/O.
+//!
+//! Its *edge* gives it each [`Event`] with [`Producer::handle`], and carries out all that
+//! [`Producer::poll`] then gives. An event only adds a fact to the state. One pass then works out all that
+//! follows: `follow` ends posts by proofs, `path` finds those to offer, `admit` answers new ones, and
+//! `deliver` deals with backers. `docs/gateway.md` has the design.
 
+mod admit;
 pub mod deliver;
+mod event;
+mod follow;
+mod invariants;
+mod log;
+mod path;
+mod queue;
+mod record;
+mod sign;
+mod terms;
+mod view;
+mod wants;
+
+pub use event::{Action, Answer, Ask, Event, Job, Output, Post, Run, Ticket};
+pub use log::{Batch, Synced};
+pub use queue::Receipt;
+pub use record::{Bundle, Cause, Key, LOG_VERSION, PostId, Record, Signed, Wishes};
+pub use terms::chosen;
+pub use view::{Moment, Proven};
+
+use admit::{Arrival, Spent};
+use deliver::{Config, Deliveries};
+use lattice_http::{Code, Problem};
+use lattice_protocol::{ChainName, SigningKey};
+use log::{Log, Written};
+use path::Path;
+use queue::{Block, Queue};
+use rand::{SeedableRng, rngs::StdRng};
+use std::collections::VecDeque;
+use view::{Looks, View};
+use wants::Wants;
+
+pub struct Producer {
+    chain: ChainName,
+    key: SigningKey,
+    config: Config,
+    rng: StdRng,
+    now: Moment,
+    log: Log,
+    /// The log has been told to forget the bundles below this number.
+    horizon: u64,
+    queue: Queue,
+    view: View,
+    looks: Looks,
+    spent: Spent,
+    path: Path,
+    /// The posts that wait for their replies, oldest first.
+    arrivals: Vec<Arrival>,
+    deliveries: Deliveries,
+    asks: Wants<Ask, Answer>,
+    jobs: Wants<Job, Output>,
+    actions: VecDeque<Action>,
+    wake_ms: u64,
+    marks: invariants::Marks,
+}
+
+impl Producer {
+    /// Resumes from the synced `records`, in any order. Bundles may be left out. Its first event is due at
+    /// once, and `seed` decides only whom it asks.
+    pub fn new(
+        chain: ChainName,
+        key: SigningKey,
+        seed: u64,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Self {
+        let mut producer = Self {
+            chain,
+            key,
+            config: Config::default(),
+            rng: StdRng::seed_from_u64(seed),
+            now: Moment::default(),
+            log: Log::default(),
+            horizon: 0,
+            queue: Queue::default(),
+            view: View::default(),
+            looks: Looks::default(),
+            spent: Spent::default(),
+            path: Path::default(),
+            arrivals: Vec::new(),
+            deliveries: Deliveries::default(),
+            asks: Wants::default(),
+            jobs: Wants::default(),
+            actions: VecDeque::new(),
+            wake_ms: 0,
+            marks: Default::default(),
+        };
+        records.into_iter().for_each(|record| producer.apply(record, Written::default()));
+        producer.queue.settle(&producer.view);
+        producer
+    }
+
+    /// `now_ms` is from any clock that never goes back.
+    pub fn handle(&mut self, now_ms: u64, event: Event) {
+        self.now = self.now.next(now_ms);
+        match event {
+            Event::Post(ticket, post) => self.arrivals.push(Arrival::new(ticket, post, self.now)),
+            Event::Answer(ask, answer) => self.note_answer(ask, answer),
+            Event::Ran(job, output) => {
+                let may_pass = output.as_ref().is_err_and(|why| why.code.is_passing());
+                let again_ms = |failures| may_pass.then(|| now_ms + self.config.pause_ms(failures));
+                self.jobs.answer(&job, output, again_ms);
+            }
+            Event::Called(call, outcome) => {
+                if !self.note_outcome(call, outcome) {
+                    return;
+                }
+            }
+            Event::Synced(synced) => self.log.note_synced(synced),
+            Event::DiskFails => self.log.note_failure(),
+            Event::Links(links) => self.deliveries.links = links,
+            Event::Timer => {}
+        }
+        self.advance();
+        self.check();
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When [`Event::Timer`] is due, unless another event comes first.
+    pub fn wake_ms(&self) -> u64 {
+        self.wake_ms
+    }
+
+    /// The newest state of the chain that it has seen, once it has had a current look.
+    pub fn proven(&self) -> Option<&Proven> {
+        self.view.proven().map(|proven| &**proven)
+    }
+
+    /// Why every new post would be refused now, if it would. A full queue does not count.
+    pub fn readiness(&self, now_ms: u64) -> Result<(), Problem> {
+        let unheard = || Code::NotSynced.because("the gateway has not heard of its chain lately");
+        let proven = self.proven().filter(|_| self.view.is_fresh(now_ms)).ok_or_else(unheard)?;
+        terms::may_take(&proven.chain, self.key.public())?;
+        if self.log.is_failing() { Err(admit::disk_fails()) } else { Ok(()) }
+    }
+
+    fn advance(&mut self) {
+        let mut ended = Vec::new();
+        // A new record may bear on the steps before it.
+        let mut unsent = None;
+        while unsent.replace(self.log.unsent()) != Some(self.log.unsent()) {
+            self.wake_ms = u64::MAX;
+            ended.extend(self.settle());
+            let Some(proven) = self.view.proven().cloned() else {
+                self.looks.want_since(Moment::default());
+                self.admit();
+                continue;
+            };
+            self.trace(&proven);
+            self.count_inclusions(&proven);
+            self.admit();
+            self.deliver(&proven);
+            self.follow(&proven);
+        }
+        ended.extend(self.queue.open().map(|(post, _)| post));
+        self.tell(ended);
+        self.actions.extend(self.log.batch().map(Action::Append));
+        if let Some(proven) = self.view.proven().cloned() {
+            self.forget(&proven);
+        }
+        let (look, look_ms) = self.looks.sweep(self.now);
+        let (asks, ask_ms) = self.asks.sweep(self.now.ms());
+        let (jobs, job_ms) = self.jobs.sweep(self.now.ms());
+        self.actions.extend(look.map(Ask::Look).into_iter().chain(asks).map(Action::Ask));
+        self.actions.extend(jobs.into_iter().map(Action::Run));
+        self.wake_ms = self.wake_ms.min(look_ms).min(ask_ms).min(job_ms);
+    }
+
+    /// A record counts at once. What must outlast a power cut waits for its batch.
+    fn write(&mut self, record: Record) -> Written {
+        let written = self.log.append(record.clone());
+        self.apply(record, written);
+        written
+    }
+
+    fn apply(&mut self, record: Record, written: Written) {
+        match record {
+            Record::Bundle { .. } => {}
+            Record::Signed(signed) => {
+                let id = self.view.add_header(signed.header.clone());
+                self.queue.add_block(Block { id, signed, written });
+            }
+            Record::Dropped { post, turn, cause } => self.queue.add_drop(post, turn, cause),
+            Record::Final(proof) => self.view.add_proof(proof),
+        }
+    }
+
+    fn is_due(&mut self, at_ms: u64) -> bool {
+        if at_ms > self.now.ms() {
+            self.wake_ms = self.wake_ms.min(at_ms);
+        }
+        at_ms <= self.now.ms()
+    }
+}

@@ -21,6 +21,8 @@ pub struct BadPartCount;
     Default,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
     BorshSchema,
     BorshSerialize,
     BorshDeserialize,
@@ -34,7 +36,17 @@ pub struct PartCount(Count);
 
 /// No other count has an encoding, so no rule has to refuse one.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSchema,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 enum Count {
     #[default]

@@ -1,6 +1,7 @@
 //! What a seed stands for: a network, its liars, its producers, and a storm of faults.
 
 mod changes;
+mod gateways;
 
 pub use changes::Change;
 
@@ -212,6 +213,12 @@ impl Plan {
         }
         let owners = HOSTILE_OWNERS.into_iter().filter(|_| rng.random_bool(0.08));
         setup.chains.extend(owners);
+        let interval_ms = if scale == Scale::Small {
+            *[250, 700, 2000].choose(rng).expect("rates")
+        } else {
+            2000
+        };
+        setup.add_gateways(Load { interval_ms, ..Load::TINY });
         let changes = Vec::new();
         let plan = Self { setup, lies_from_ms, liars_repent, episodes, changes, storm_ms };
         if seed % 8 == 3 { plan.with_changes() } else { plan }

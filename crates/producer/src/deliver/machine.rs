@@ -174,6 +174,12 @@ impl Machine {
         backlog
     }
 
+    /// In place of [`Self::step`], while it is proven to be on the relay chain, or cannot leave.
+    pub fn rest(&mut self, parent: Backlog, now_ms: u64) {
+        self.wake_ms = u64::MAX;
+        self.is_slow = parent.is_slow || self.is_due(SLOW_MS, now_ms);
+    }
+
     /// When the first of the backers who have not failed agreed to take the block.
     pub fn accepted_ms(&self) -> Option<u64> {
         self.backers.accepted_ms()

@@ -3,9 +3,18 @@
 mod backers;
 mod backlog;
 mod config;
+mod deliveries;
+mod delivery;
+mod diagnosis;
+mod group;
 pub mod machine;
 mod room;
+mod savings;
 #[cfg(test)]
 mod tests;
 
 pub use config::Config;
+pub(crate) use deliveries::Deliveries;
+pub use delivery::{Call, MOST_BACKERS, Outcome, Request, SLOW_RUNS};
+pub use group::Links;
+pub use savings::{Recent, Savings};

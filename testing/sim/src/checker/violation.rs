@@ -36,6 +36,8 @@ pub enum Violation {
     Lost(BlockId, ValidatorIndex, String),
     #[error("a change of validators went wrong: {0} (R14 to R17)")]
     BadChange(String),
+    #[error("a gateway broke its word: {0}")]
+    BadGateway(String),
     #[error("honest validator {0} raised an alarm")]
     Alarm(ValidatorIndex),
     #[error("validator {0} stopped for no good reason: {1}")]

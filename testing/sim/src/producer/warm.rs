@@ -1,7 +1,7 @@
 //! What the real client's `warm.rs` sends over a producer's link, with the same [`Config`].
 //!
-//! It is simpler in three ways. It always pads for the chain's largest bundle, it sees a new group
-//! at once, and it does not stop after a quiet spell.
+//! It is simpler in two ways. It always pads for the chain's largest bundle, and it does
+//! not stop after a quiet spell.
 
 use super::Producer;
 use commonware_runtime::Clock;
@@ -28,7 +28,9 @@ enum Connection {
 const PADDED: Connection = Connection::Open(usize::MAX);
 
 #[derive(Default)]
-pub(super) struct Warm {
+pub(crate) struct Warm {
+    /// The backers that the next block would go to.
+    first: Mutex<Vec<ValidatorIndex>>,
     /// With the time at which each was last among the first backers.
     backers: Mutex<BTreeMap<ValidatorIndex, (Connection, u64)>>,
     /// Each hand-in that is under way holds a clone.
@@ -36,8 +38,12 @@ pub(super) struct Warm {
 }
 
 impl Warm {
-    pub fn is_ready(&self, backer: ValidatorIndex) -> bool {
-        self.backers.lock().get(&backer).is_some_and(|entry| entry.0 == PADDED)
+    pub fn aim_at(&self, first: Vec<ValidatorIndex>) {
+        *self.first.lock() = first;
+    }
+
+    pub fn ready(&self) -> Vec<ValidatorIndex> {
+        self.backers.lock().iter().filter(|(_, it)| it.0 == PADDED).map(|(at, _)| *at).collect()
     }
 
     /// Whether there was a request open for this hand-in. A chain that `is_fast` has others too.
@@ -65,19 +71,19 @@ impl Producer {
         self.load.bundle_bytes[1] as usize * self.site.setup.bundle_scale()
     }
 
-    pub(super) fn is_fast(&self) -> bool {
+    pub(crate) fn is_fast(&self) -> bool {
         Config::default().warm_lanes(self.load.interval_ms) > 1
     }
 
-    pub(super) fn is_worth_warming(&self) -> bool {
+    pub(crate) fn is_worth_warming(&self) -> bool {
         self.conduct == super::Conduct::Honest
             && Config::default().is_worth_warming(self.largest_bytes(), self.site.round_trip())
     }
 
-    pub(super) async fn keep_warm(self) {
+    pub(crate) async fn keep_warm(&self, goes_on: impl Fn() -> bool) {
         let config = Config::default();
         let mut sending = FuturesUnordered::new();
-        loop {
+        while goes_on() {
             for (backer, bytes) in self.next_writes(&config) {
                 sending.push(self.site.net.upload_unscaled(self.index, backer, bytes));
             }
@@ -87,10 +93,9 @@ impl Producer {
     }
 
     fn next_writes(&self, config: &Config) -> Vec<(ValidatorIndex, usize)> {
-        let (now_ms, first) = (now_ms(&self.site.context), self.members());
-        let count = self.backer_count(config);
+        let (now_ms, first) = (now_ms(&self.site.context), self.warm.first.lock().clone());
         let mut backers = self.warm.backers.lock();
-        for &backer in first.iter().take(count) {
+        for backer in first {
             let entry = backers.entry(backer).or_insert((Connection::Open(0), now_ms));
             let is_rested = matches!(entry.0, Connection::Resting(until_ms) if until_ms <= now_ms);
             // A hand-in that was dropped tells nobody.

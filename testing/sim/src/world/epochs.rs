@@ -4,7 +4,7 @@
 //! Their beacon keys are dealt, and everything after the ceremony is the real thing.
 
 use super::World;
-use crate::{Change, Fault, Journey, Machine, Setup, Tally, Violation, courier, storm};
+use crate::{Change, Fault, Journey, Machine, Producer, Setup, Tally, Violation, courier, storm};
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use lattice_protocol::{
     Endorsement, Founded, Params, Seed, Signed, ValidatorIndex, ValidatorSet, deal_charter,
@@ -80,9 +80,12 @@ impl World {
         (0..).zip(&self.operators).find(|seat| *seat.1 == operator).map(|seat| seat.0)
     }
 
-    /// [`Checker::is_settled`](crate::Checker::is_settled) in all epochs, with no change to come.
+    /// [`Checker::is_settled`](crate::Checker::is_settled) in all epochs, with no change to come
+    /// and no team at work.
     pub fn is_settled(&self) -> bool {
-        self.has_changed() && self.epochs().all(|epoch| epoch.checker().is_settled())
+        self.has_changed()
+            && !self.producers.iter().any(Producer::has_teams)
+            && self.epochs().all(|epoch| epoch.checker().is_settled())
     }
 
     /// Of all epochs.

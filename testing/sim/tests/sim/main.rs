@@ -17,6 +17,7 @@ mod evictions;
 mod experiments;
 mod floods;
 mod freshness;
+mod gateways;
 mod granted;
 mod halts;
 mod hand_ins;

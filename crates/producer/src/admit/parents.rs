@@ -1,0 +1,116 @@
+//! Finding the parent that a post names, and whether it may get a child.
+
+use super::Halt;
+use crate::{
+    Producer,
+    event::{Ask, Ticket},
+    path::Parent,
+    record::PostId,
+    view::{End, Proven},
+};
+use lattice_http::{Code, Problem, wire::Stage};
+use lattice_protocol::{BlockId, Header, Tip};
+
+/// It is no 409, since the rival may still lose, and this body win at another gateway.
+pub(super) fn contested(rival: Option<Tip>) -> Problem {
+    let why = "another block is in the way, and is not final: post this again on the same parent";
+    Problem { rival: rival.map(Box::new), ..Code::Contested.because(why) }
+}
+
+impl Producer {
+    /// Any id that a post has had gives its line.
+    pub(super) fn find_parent(&mut self, id: BlockId, ticket: Ticket) -> Result<PostId, Halt> {
+        let proven = self.view.proven().cloned();
+        let mut tips = proven.iter().flat_map(|it| [it.chain.finalized, it.chain.included]);
+        let by_header = || self.view.header(id).filter(|it| !it.is_old()).map(PostId::of);
+        let by_child = || self.view.child_of(id).map(PostId::parent_of);
+        let by_tip = tips.find(|tip| tip.id == id).map(PostId::from);
+        if let Some(parent) = by_tip.or_else(by_header).or_else(by_child) {
+            return Ok(parent);
+        }
+        let proven = proven.ok_or(Halt::Waits("its chain's tip"))?;
+        let old = self.view.header(id).map(|old| old.number);
+        if let Some(number) = old.or((id == BlockId::ZERO).then_some(0)) {
+            return Err(self.find_first_line(&proven, number + 1));
+        }
+        match self.asks.want(Ask::Header(id, Some(ticket))) {
+            Some(Err(why)) if why.code == Code::UnknownBlock => {
+                Err(Code::UnknownParent.because(format!("the chain has no block {id}")).into())
+            }
+            Some(Err(why)) if !why.code.is_passing() => Err(why.into()),
+            _ => Err(Halt::Waits("its parent's header")),
+        }
+    }
+
+    /// Where lines begin there is no header that has one, so only the child with this number tells it.
+    fn find_first_line(&mut self, proven: &Proven, number: u64) -> Halt {
+        if number > self.view.included_tip(proven).number {
+            return Halt::Ended(End::Expired);
+        } else if number > self.view.final_tip(proven).number {
+            self.trace_included(proven, number);
+        } else if self.view.is_answered(number) {
+            // The parent may have been a twin of the final one, so this claims nothing.
+            return Halt::Ended(End::Expired);
+        } else {
+            self.asks.want(Ask::Final(number));
+        }
+        Halt::Waits("the block in that place")
+    }
+
+    /// Only the top of the path may get a child. Any other's could wait for ever, or fork the queue.
+    pub(super) fn free_parent(
+        &mut self,
+        proven: &Proven,
+        parent: PostId,
+        named: Option<BlockId>,
+    ) -> Result<Parent, Halt> {
+        let top = self.path.top.ok_or(Halt::Waits("its chain's tip"))?;
+        if top.post == parent {
+            return top.block.ok_or(Halt::Waits("the parent to be signed again"));
+        }
+        if let Some(id) = named {
+            self.check_ancestors(proven, id, parent)?;
+        }
+        let stage = self.standing(parent).map(|it| it.stage);
+        let rival = self.path.offered_at(parent.number + 1).and_then(|(_, block)| block);
+        Err(Halt::Refused(match stage {
+            Some(Stage::Dropped) => Code::Dropped.because("the parent is dropped"),
+            Some(dead) if dead.is_dead() => {
+                Code::ParentFailed.because(format!("the parent is {dead}"))
+            }
+            None if parent.number > top.post.number => Code::Unavailable
+                .because("the parent is neither included nor in this queue: post it here first"),
+            _ => contested(rival.and_then(|id| self.view.header(id)).map(Header::tip)),
+        }))
+    }
+
+    /// Fails if the parent does not lead to the final tip, as far as headers tell.
+    fn check_ancestors(
+        &mut self,
+        proven: &Proven,
+        id: BlockId,
+        parent: PostId,
+    ) -> Result<(), Halt> {
+        let finalized = self.view.final_tip(proven);
+        let (mut id, mut ancestor) = (id, parent);
+        while ancestor.number > finalized.number {
+            let Some(header) = self.view.header(id) else {
+                let has_failed = self.asks.want(Ask::Header(id, None)).is_some();
+                return if has_failed { Ok(()) } else { Err(Halt::Waits("an ancestor's header")) };
+            };
+            // A producer can sign any header, so its numbers must be seen to fall.
+            if header.number != ancestor.number {
+                return Ok(());
+            }
+            (id, ancestor) = (header.parent, PostId::parent_of(header));
+        }
+        if ancestor == finalized.into() || finalized.number == 0 {
+            return Ok(());
+        }
+        let Some(finality) = self.view.finality(finalized.number) else {
+            self.asks.want(Ask::Final(finalized.number));
+            return Err(Halt::Waits("the proof of the final tip"));
+        };
+        Err(Halt::Ended(finality.end_of(ancestor)))
+    }
+}

@@ -1,0 +1,52 @@
+//! How many posts are taken. One that waited long for its chain's rate would miss its minute.
+
+use crate::{Producer, terms, view::Proven};
+use lattice_http::{Code, Problem};
+use lattice_protocol::{CREDIT_MS, ChainInfo, queue};
+use lattice_relay::{most_weight_ms, weight_ms};
+
+/// How much of its burst the chain has spent. No proof shows that, so inclusions are counted.
+#[derive(Default)]
+pub(crate) struct Spent {
+    /// When the burst will be whole again.
+    until_ms: u64,
+    counted: u64,
+}
+
+fn burst_ms(chain: &ChainInfo) -> u64 {
+    u64::from(chain.burst) * u64::from(chain.interval_ms)
+}
+
+impl Producer {
+    /// All that a start finds may have been included just now, and another's block be as heavy as any.
+    pub(crate) fn count_inclusions(&mut self, Proven { chain, .. }: &Proven) {
+        let (allowance, now_ms) = (chain.reserved(), self.now.ms());
+        let weight_ms = |number| {
+            let header = self.path.included_at(number).and_then(|(_, id)| self.view.header(id));
+            header.map_or(most_weight_ms(&allowance), |it| weight_ms(chain, it))
+        };
+        let new = (self.spent.counted + 1..=chain.included.number).rev().take(chain.burst as usize);
+        let until_ms =
+            new.map(weight_ms).fold(self.spent.until_ms.max(now_ms), u64::saturating_add);
+        let until_ms = until_ms.min(now_ms + burst_ms(chain));
+        self.spent = Spent { until_ms, counted: chain.included.number };
+    }
+
+    /// The rate may take half of a block's minute, since liars can take the other half. A chain with a
+    /// longer interval has given that up, and only the length of its queue is limited.
+    pub(super) fn has_room(&self, proven: &Proven, number: u64) -> Result<(), Problem> {
+        let chain = &proven.chain;
+        let (most, interval_ms) = (queue(chain.interval_ms), u64::from(chain.interval_ms));
+        let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));
+        let spent_ms = self.spent.until_ms.saturating_sub(self.now.ms());
+        let due_ms = waiting.map(|it| weight_ms(chain, it)).fold(spent_ms, u64::saturating_add);
+        let why = if !terms::is_within_queue(chain, number) {
+            format!("{most} blocks are waiting to be final")
+        } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(chain) - interval_ms {
+            format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)
+        } else {
+            return Ok(());
+        };
+        Err(Code::Busy.because(why).retry_in(interval_ms))
+    }
+}

@@ -1,0 +1,65 @@
+//! When a block that gets nowhere is dropped. Backers' refusals are only the reason to ask, since a group
+//! may be all liars. It takes a proof, a run on this machine, or the word of `faulty` + 1.
+
+use super::delivery::{Delivery, MOST_BACKERS};
+use crate::{
+    Producer,
+    event::{Answer, Ask, Job, Output, Run},
+    record::{Bundle, Cause, PostId},
+    view::Proven,
+};
+use lattice_http::Code;
+use lattice_protocol::Header;
+
+impl Producer {
+    pub(super) fn diagnose(
+        &mut self,
+        proven: &Proven,
+        post: PostId,
+        delivery: &mut Delivery,
+        bundle: &Bundle,
+    ) {
+        if let Some(tick) =
+            delivery.candidate.as_ref().map(|it| it.saved.tick).filter(|_| !delivery.is_stored)
+        {
+            delivery.is_stored = matches!(self.asks.want(Ask::Recent(tick)), Some(Ok(_)));
+        }
+        if self.queue.is_live(post)
+            && let Some(cause) =
+                self.by_ruling(delivery).or_else(|| self.by_runs(proven, delivery, bundle))
+        {
+            self.drop_post(post, cause);
+        }
+    }
+
+    fn by_ruling(&mut self, delivery: &Delivery) -> Option<Cause> {
+        (delivery.is_accused && delivery.inquires).then_some(())?;
+        let Ok(Answer::Proof(proof)) = self.asks.want(Ask::Ruling(delivery.block))? else {
+            return None;
+        };
+        Some(Cause::Ruled(proof.ruling.kind))
+    }
+
+    /// A large network has `faulty` + 1 backers only in dozens of groups. So most of one group will do, if
+    /// the block overruns its time here too.
+    fn by_runs(&mut self, proven: &Proven, delivery: &Delivery, bundle: &Bundle) -> Option<Cause> {
+        let too_slow = |whom| Cause::Barred(format!("it is too slow for its backers: {whom}"));
+        let slow_backers = delivery.slow_backers();
+        if slow_backers > proven.validator_set.thresholds().faulty() {
+            return Some(too_slow("more than a third of the validators have declined it".into()));
+        }
+        let is_suspect = slow_backers >= MOST_BACKERS;
+        (delivery.is_accused || is_suspect).then_some(())?;
+        let Header { number, rules, parent_head, head, cpu_ms, parts, .. } = delivery.header.body;
+        let run =
+            Run { bundle: bundle.clone(), number, rules, parent_head, cpu_ms, parts, is_suspect };
+        match self.jobs.want(Job::Rules(run))? {
+            Ok(Output::Head(found)) if found != head => {
+                Some(Cause::Flaw(format!("wrong head: the chain's rules give {found}")))
+            }
+            Err(why) if why.code == Code::InvalidBlock => Some(Cause::Flaw(why.detail)),
+            Err(why) if why.code == Code::TooSlow && is_suspect => Some(too_slow(why.detail)),
+            _ => None,
+        }
+    }
+}

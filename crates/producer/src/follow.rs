@@ -1,0 +1,94 @@
+//! Keeping up with the chain, ending posts by its proofs, and forgetting what has long ended.
+
+use crate::{
+    Action, Producer,
+    event::{Answer, Ask},
+    record::{PostId, REMEMBERED, Record},
+    view::{End, Proven},
+};
+use lattice_http::{Code, Problem};
+
+/// Proofs that are waited for at once. Each holds a connection.
+const MOST_POLLS: usize = 64;
+/// Beyond so many, the headers and proofs that only posts have asked for are forgotten.
+const MOST_FETCHED: usize = 8 * REMEMBERED as usize;
+
+impl Producer {
+    /// Facts go into the state. Any other answer is kept for whoever has asked.
+    pub(crate) fn note_answer(&mut self, ask: Ask, answer: Result<Answer, Problem>) {
+        let now_ms = self.now.ms();
+        if let Ask::Look(began) = ask {
+            self.looks.answer(began, answer.as_ref().map(drop).map_err(Clone::clone), now_ms);
+        }
+        match (ask, answer) {
+            (_, Ok(Answer::Chain(proven))) => self.view.hear(proven, ask != Ask::News, now_ms),
+            (Ask::Final(_), Ok(Answer::Proof(proof))) => self.view.add_proof(proof),
+            (Ask::Final(number), Err(why)) if why.code == Code::Expired => {
+                self.view.add_expired(number)
+            }
+            (_, Ok(Answer::Header(header))) if header.chain == self.chain => {
+                _ = self.view.add_header(header)
+            }
+            (_, Ok(Answer::Header(_))) => {
+                return self
+                    .keep_answer(ask, Err(Code::UnknownBlock.because("it is another chain's")));
+            }
+            (_, Ok(Answer::Proof(proof))) if !proof.ruling.kind.is_drop() => {
+                return self.keep_answer(ask, Err(Code::Unavailable.because("it has not failed")));
+            }
+            (Ask::Group(epoch), Ok(Answer::Group { members, spares })) => {
+                self.set_group(epoch, [members, spares])
+            }
+            (_, answer) => return self.keep_answer(ask, answer),
+        }
+        self.asks.close(&ask);
+    }
+
+    /// Even a denial is asked again, since the chain moves and a disk may heal.
+    fn keep_answer(&mut self, ask: Ask, answer: Result<Answer, Problem>) {
+        let (config, now_ms) = (self.config, self.now.ms());
+        self.asks.answer(&ask, answer, |failures| Some(now_ms + config.pause_ms(failures)));
+    }
+
+    /// Asks for news, and for the proofs that would end posts.
+    pub(crate) fn follow(&mut self, proven: &Proven) {
+        self.asks.want(Ask::News);
+        let (finalized, included) = (self.view.final_tip(proven), self.view.included_tip(proven));
+        for (post, entry) in self.queue.open().take(MOST_POLLS) {
+            if post.number <= included.number {
+                self.asks.want(Ask::Final(post.number));
+            } else if entry.parent.number == finalized.number && entry.parent != finalized.into() {
+                self.asks.want(Ask::Final(finalized.number));
+            }
+        }
+    }
+
+    /// Ends the posts that the proofs at hand decide, and gives them. Each such proof is written down.
+    pub(crate) fn settle(&mut self) -> Vec<PostId> {
+        let settled = self.queue.settle(&self.view);
+        let deciding = |&(post, end): &(PostId, End)| match end {
+            End::Final(_) => Some(post.number),
+            End::Lost(loss) => Some(loss.winner().number),
+            End::Expired => None,
+        };
+        for number in std::collections::BTreeSet::from_iter(settled.iter().filter_map(deciding)) {
+            if let Some(proof) = self.view.finality(number).map(|it| it.proof().clone()) {
+                self.write(Record::Final(proof));
+            }
+        }
+        settled.into_iter().map(|(post, _)| post).collect()
+    }
+
+    pub(crate) fn forget(&mut self, proven: &Proven) {
+        let horizon = self.queue.horizon(self.view.final_tip(proven).number + 1);
+        if horizon > self.horizon {
+            self.horizon = horizon;
+            self.actions.push_back(Action::Prune(horizon));
+            let waiting = self.arrivals.iter().filter_map(|it| it.number());
+            self.queue.forget(waiting.fold(horizon.saturating_sub(REMEMBERED), u64::min));
+        }
+        if self.view.size() > MOST_FETCHED {
+            self.view.forget(|number| self.queue.has_number(number));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The one line of posts that is offered to the relay chain. Each pass traces it anew from the included
+//! tip.
+//!
+//! A post whose block does not fit there is signed again. That one step covers a new epoch, new terms, and
+//! a parent that another gateway has had included under another id.
+
+use crate::{
+    Producer,
+    event::{Answer, Ask},
+    record::{Cause, PostId, Record, Signed},
+    sign::Draft,
+    terms,
+    view::Proven,
+};
+use lattice_protocol::{BlockId, Digest, Line, Tip};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Path {
+    /// The blocks on the relay chain, down to the first whose header is unknown.
+    included: BTreeMap<u64, (Line, BlockId)>,
+    /// The posts above those, each with the block that fits, if it has one yet.
+    offered: BTreeMap<u64, (Line, Option<BlockId>)>,
+    /// Live posts that cannot end before somebody brings an ancestor.
+    stranded: BTreeSet<PostId>,
+    pub top: Option<Top>,
+}
+
+/// What the next post goes on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Top {
+    pub post: PostId,
+    /// It has none while it or an ancestor is being signed again.
+    pub block: Option<Parent>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Parent {
+    pub tip: Tip,
+    /// Its terms, unless it is included. The chain's own then tell what its child may name.
+    pub rules: Option<Digest>,
+}
+
+impl Path {
+    pub fn included_at(&self, number: u64) -> Option<(Line, BlockId)> {
+        self.included.get(&number).copied()
+    }
+
+    pub fn included_as(&self, post: PostId) -> Option<BlockId> {
+        self.included_at(post.number).filter(|(line, _)| *line == post.line).map(|it| it.1)
+    }
+
+    pub fn offered_at(&self, number: u64) -> Option<(Line, Option<BlockId>)> {
+        self.offered.get(&number).copied()
+    }
+
+    pub fn offers(&self, post: PostId) -> bool {
+        self.offered_at(post.number).is_some_and(|(line, _)| line == post.line)
+    }
+
+    pub fn block_of(&self, post: PostId) -> Option<BlockId> {
+        self.offered_at(post.number).filter(|(line, _)| *line == post.line)?.1
+    }
+
+    /// Lowest first.
+    pub fn offered(&self) -> impl Iterator<Item = (PostId, Option<BlockId>)> {
+        self.offered.iter().map(|(&number, &(line, block))| (PostId { number, line }, block))
+    }
+
+    pub fn is_stranded(&self, post: PostId) -> bool {
+        self.stranded.contains(&post)
+    }
+}
+
+impl Producer {
+    pub(crate) fn trace(&mut self, proven: &Proven) {
+        let lowest = self.queue.open().next().map_or(u64::MAX, |(post, _)| post.number);
+        self.path = Path::default();
+        self.trace_included(proven, lowest);
+        let tip = self.view.included_tip(proven);
+        let mut top = Top { post: tip.into(), block: Some(Parent { tip, rules: None }) };
+        // Only a backup brings siblings. Whichever is offered, its proof ends them all.
+        while let Some((post, _)) =
+            self.queue.live_children(top.post).max_by_key(|(_, entry)| entry.turn())
+        {
+            let block = top.block.and_then(|parent| self.fit(proven, post, parent));
+            if !self.queue.is_live(post) {
+                continue;
+            }
+            self.path.offered.insert(post.number, (post.line, block.map(|it| it.tip.id)));
+            top = Top { post, block };
+        }
+        for (post, entry) in self.queue.open() {
+            let is_loose = !self.queue.is_live(entry.parent) || self.path.is_stranded(entry.parent);
+            if post.number > top.post.number + 1 && is_loose {
+                self.path.stranded.insert(post);
+            }
+        }
+        self.path.top = Some(top);
+    }
+
+    /// Follows the included tip's ancestors down to number `lowest`, and fetches other producers' headers.
+    pub(crate) fn trace_included(&mut self, proven: &Proven, lowest: u64) {
+        let final_number = self.view.final_tip(proven).number;
+        let tip = self.view.included_tip(proven);
+        let mut id = tip.id;
+        for number in (lowest.max(1)..=tip.number).rev() {
+            let Some(header) = self.view.header(id) else {
+                if number > final_number {
+                    self.asks.want(Ask::Header(id, None));
+                }
+                return;
+            };
+            self.path.included.insert(number, (header.line, id));
+            id = header.parent;
+        }
+    }
+
+    /// The block of `post` that can follow `parent`. If it has none, one is made, or it is dropped.
+    fn fit(&mut self, proven: &Proven, post: PostId, parent: Parent) -> Option<Parent> {
+        if let Err(why) = terms::may_sign(&proven.chain, self.key.public()) {
+            self.drop_post(post, Cause::Barred(why.detail));
+            return None;
+        }
+        let entry =
+            self.queue.get(post).filter(|_| terms::is_within_queue(&proven.chain, post.number))?;
+        let fitting = entry.candidates().find(|block| {
+            let Signed { epoch, header, .. } = &block.signed;
+            *epoch == proven.epoch()
+                && header.extends(&parent.tip)
+                && terms::allows(&proven.chain, parent, header)
+        });
+        if let Some(block) = fitting {
+            let header = &block.signed.header;
+            let tip = Tip { number: post.number, id: block.id, head: header.head, line: post.line };
+            return Some(Parent { tip, rules: Some(header.rules) });
+        }
+        match self.sign_again(proven, post, parent)? {
+            Ok(signed) => drop(self.write(Record::Signed(signed))),
+            Err(cause) => self.drop_post(post, cause),
+        }
+        None
+    }
+
+    /// `None` while that is under way.
+    fn sign_again(
+        &mut self,
+        proven: &Proven,
+        post: PostId,
+        parent: Parent,
+    ) -> Option<Result<Signed, Cause>> {
+        let block = self.queue.get(post)?.newest().clone();
+        let Signed { turn, header, module, wishes, .. } = &block.signed;
+        let terms = match terms::instead(&proven.chain, parent, header, *module, wishes) {
+            Ok(terms) => terms,
+            Err(why) => return Some(Err(Cause::Barred(why.detail))),
+        };
+        let read = Ask::Bundle(block.signed.bundle_key(), None);
+        self.asks.keep(&read);
+        self.log.durable(block.written)?;
+        let Ok(Answer::Bundle(bundle)) = self.asks.want(read)? else { return None };
+        let is_same_run = (header.parent_head, header.rules) == (parent.tip.head, terms.hash);
+        let draft = Draft {
+            turn: *turn,
+            post,
+            parent: parent.tip,
+            terms,
+            bundle,
+            wishes: *wishes,
+            head: is_same_run.then_some(header.head),
+            mail: header.mail.clone(),
+        };
+        match self.sign(proven, draft)? {
+            Ok(signed) => Some(Ok(signed)),
+            Err(why) if why.code.is_passing() => None,
+            Err(why) => Some(Err(Cause::Barred(format!("it must be signed again, but {why}")))),
+        }
+    }
+
+    /// Stops offering a post and its descendants, which frees its parent.
+    pub(crate) fn drop_post(&mut self, post: PostId, cause: Cause) {
+        let inherited = match cause {
+            Cause::Barred(_) | Cause::BarredAncestor => Cause::BarredAncestor,
+            _ => Cause::FailedAncestor,
+        };
+        let family = self.queue.descendants(post).into_iter().map(|it| (it, inherited.clone()));
+        // A power cut keeps the first of these, and a live child of a dropped post could come back.
+        for (post, cause) in family.rev().chain([(post, cause)]) {
+            let turn = self.queue.get(post).map_or(0, |entry| entry.turn());
+            self.write(Record::Dropped { post, turn, cause });
+        }
+    }
+}

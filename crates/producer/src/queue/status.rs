@@ -1,0 +1,138 @@
+//! What is said of a post.
+
+use crate::{
+    Action, Producer,
+    event::Ask,
+    log::Durable,
+    record::{Cause, PostId},
+    view::{End, Win},
+};
+use lattice_http::wire::{BlockStatus, Stage};
+use lattice_protocol::{BlockId, RulingKind};
+
+/// The answer to a post that is taken. It can be made only from a synced record or a finality proof.
+#[derive(Debug)]
+pub struct Receipt(BlockStatus);
+
+impl Receipt {
+    pub fn status(self) -> BlockStatus {
+        self.0
+    }
+}
+
+/// As much of a status as is cheap to work out and compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub block: BlockId,
+    pub stage: Stage,
+    is_stored: bool,
+}
+
+impl Cause {
+    pub(crate) fn stage(&self) -> Stage {
+        match self {
+            Self::Flaw(_) => Stage::Refused,
+            Self::Ruled(RulingKind::Invalid) => Stage::Invalid,
+            Self::Ruled(_) | Self::FailedAncestor => Stage::Orphaned,
+            Self::Barred(_) | Self::BarredAncestor => Stage::Dropped,
+        }
+    }
+
+    fn reason(&self) -> Option<String> {
+        match self {
+            Self::Flaw(why) | Self::Barred(why) => Some(why.clone()),
+            Self::Ruled(RulingKind::Lapsed) => Some(lattice_http::wire::LAPSED.into()),
+            Self::BarredAncestor => Some("an ancestor is dropped".into()),
+            Self::Ruled(_) | Self::FailedAncestor => None,
+        }
+    }
+}
+
+impl Producer {
+    /// The status of the post that has had a block with this id, if it is remembered.
+    pub fn status(&self, id: BlockId) -> Option<BlockStatus> {
+        let status = self.status_of(PostId::of(self.view.header(id)?))?;
+        Some(BlockStatus { replaces: Some(id).filter(|id| *id != status.id), ..status })
+    }
+
+    pub(crate) fn receipt(&self, post: PostId, _: Durable) -> Option<Receipt> {
+        self.status_of(post).map(Receipt)
+    }
+
+    pub(crate) fn final_receipt(&self, win: Win) -> Option<Receipt> {
+        Some(Receipt(BlockStatus::new(self.view.header(win.block())?, Stage::Final)))
+    }
+
+    /// A team builds on the id that it is given. So that is one which a restart can find: on the relay
+    /// chain, or on this disk.
+    pub(crate) fn standing(&self, post: PostId) -> Option<Standing> {
+        let entry = self.queue.get(post)?;
+        let plain = |block, stage| Standing { block, stage, is_stored: false };
+        match (entry.end, self.path.included_as(post)) {
+            (Some(End::Final(win)), _) => return Some(plain(win.block(), Stage::Final)),
+            (None, Some(block)) => return Some(plain(block, Stage::Included)),
+            _ => {}
+        }
+        let durable = entry.blocks.iter().filter(|it| self.log.durable(it.written).is_some());
+        let offered = self.path.block_of(post);
+        let block = durable.max_by_key(|it| Some(it.id) == offered)?.id;
+        Some(match (entry.end, self.queue.cause(post)) {
+            (Some(End::Lost(loss)), _) if loss.winner().number < post.number => {
+                plain(block, Stage::Orphaned)
+            }
+            (Some(End::Lost(_)), _) => plain(block, Stage::Refused),
+            (Some(_), _) => plain(block, Stage::Expired),
+            (None, Some(cause)) => plain(block, cause.stage()),
+            (None, None) if self.path.is_stranded(post) => plain(block, Stage::Dropped),
+            (None, None) => {
+                let (stage, is_stored) = self.deliveries.stage(post.number, block);
+                Standing { block, stage, is_stored }
+            }
+        })
+    }
+
+    fn status_of(&self, post: PostId) -> Option<BlockStatus> {
+        let (entry, Standing { block, stage, is_stored }) =
+            (self.queue.get(post)?, self.standing(post)?);
+        let header = self.view.header(block)?;
+        let mut status =
+            if is_stored { BlockStatus::stored(header) } else { BlockStatus::new(header, stage) };
+        match (entry.end, self.queue.cause(post)) {
+            (Some(End::Lost(loss)), _) => {
+                (status.reason, status.lost_to) = (Some(loss.reason()), Some(loss.winner().id));
+            }
+            (Some(_), _) => {}
+            _ if stage == Stage::Included => {}
+            (None, Some(cause)) => status.reason = cause.reason().or(status.reason),
+            (None, None) if stage == Stage::Dropped => {
+                status.reason = Some("an ancestor is neither included nor in this queue".into());
+            }
+            (None, None) => status.waiting_for = self.obstacle(post).or(status.waiting_for),
+        }
+        status.at_least = entry.end.is_none() && !self.view.is_fresh(self.now.ms());
+        Some(status)
+    }
+
+    fn obstacle(&self, post: PostId) -> Option<String> {
+        let bundle = Ask::Bundle(self.queue.get(post)?.newest().signed.bundle_key(), None);
+        if self.asks.get(&bundle).is_some_and(Result::is_err) {
+            Some("its bundle, which this disk has lost, to be posted again".into())
+        } else if self.view.proven().is_some() && !self.path.offers(post) {
+            Some("the proof that tells whether it or a rival is final".into())
+        } else {
+            let overdue_since_ms = self.now.ms().checked_sub(self.config.longest_pause_ms)?;
+            self.deliveries.obstacle(post.number, overdue_since_ms)
+        }
+    }
+
+    /// Tells the edge of each of these posts whose standing has changed.
+    pub(crate) fn tell(&mut self, posts: impl IntoIterator<Item = PostId>) {
+        for post in posts {
+            let standing = self.standing(post);
+            let told = self.queue.get_mut(post).map(|it| std::mem::replace(&mut it.told, standing));
+            if told != Some(standing) {
+                self.actions.extend(self.status_of(post).map(Action::Tell));
+            }
+        }
+    }
+}

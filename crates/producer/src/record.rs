@@ -1,0 +1,187 @@
+//! What the log holds. Each record is a fact that stays true, so they may be read in any order, twice,
+//! or together with a backup's.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lattice_protocol::{Digest, Head, Header, Line, Mail, PartCount, Proof, RulingKind};
+use std::{cmp::Ordering, fmt};
+
+/// The version of the records' keys and bytes.
+pub const LOG_VERSION: u8 = 1;
+/// How many numbers a post is remembered for after its end.
+pub(crate) const REMEMBERED: u64 = 512;
+
+/// A post's lasting name. Its blocks' ids change with the epoch, the terms and the parent's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PostId {
+    pub number: u64,
+    pub line: Line,
+}
+
+impl PostId {
+    pub fn of(header: &Header) -> Self {
+        Self { number: header.number, line: header.line }
+    }
+
+    pub fn parent_of(header: &Header) -> Self {
+        Self { number: header.number.saturating_sub(1), line: header.parent_line }
+    }
+}
+
+impl From<lattice_protocol::Tip> for PostId {
+    fn from(tip: lattice_protocol::Tip) -> Self {
+        Self { number: tip.number, line: tip.line }
+    }
+}
+
+/// A block's data. It is compared by its hash.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    hash: Digest,
+    bytes: Bytes,
+}
+
+impl Bundle {
+    /// It hashes the bytes, so keep it off the event loop.
+    pub fn new(bytes: Bytes) -> Self {
+        Self { hash: Mail::hash_of(&bytes), bytes }
+    }
+
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl PartialEq for Bundle {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Eq for Bundle {}
+
+impl PartialOrd for Bundle {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Bundle {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.hash.cmp(&other.hash)
+    }
+}
+
+impl fmt::Debug for Bundle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} of {} bytes", self.hash, self.bytes.len())
+    }
+}
+
+/// What a post has stated. Every block that is signed for it keeps to that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wishes {
+    /// It spares the run of the rules.
+    pub head: Option<Head>,
+    /// The hash of the terms, or of their module.
+    pub rules: Option<Digest>,
+    pub cpu_ms: Option<u32>,
+    pub parts: PartCount,
+}
+
+/// A block was made for a post. The signature is left out, so that a new key can take the queue over.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed {
+    /// Counts the posts that this log has taken. A post that is signed again keeps its turn.
+    pub turn: u64,
+    pub epoch: u32,
+    pub header: Header,
+    pub bundle: Digest,
+    /// The module of the terms that it names.
+    pub module: Digest,
+    pub wishes: Wishes,
+}
+
+impl Signed {
+    pub fn bundle_key(&self) -> Key {
+        Key::new(BUNDLE, self.header.number, &self.bundle)
+    }
+}
+
+/// Why a post is no longer offered. None of these says that its body cannot become final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    /// The rules do not give its block's head, on this machine.
+    Flaw(String),
+    /// The relay chain has ended its block.
+    Ruled(RulingKind),
+    /// The chain's terms, or its backers' clocks, leave it no way.
+    Barred(String),
+    /// An ancestor's block has a flaw or a ruling.
+    FailedAncestor,
+    BarredAncestor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a record lives until its batch is written")]
+pub enum Record {
+    Bundle {
+        number: u64,
+        bundle: Bundle,
+    },
+    Signed(Signed),
+    /// It holds for the post's turns up to this one, so posting it again undoes it.
+    Dropped {
+        post: PostId,
+        turn: u64,
+        cause: Cause,
+    },
+    /// It has ended a post, and may expire on the network.
+    Final(Proof),
+}
+
+const BUNDLE: u8 = 0;
+
+/// A record's name in the log. Its kind and number can be read, so a damaged record still tells them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(pub [u8; 32]);
+
+impl Key {
+    fn new(kind: u8, number: u64, rest: &impl BorshSerialize) -> Self {
+        let mut key = Digest::of("producer record", rest).0;
+        key[0] = kind;
+        key[1..9].copy_from_slice(&number.to_be_bytes());
+        Self(key)
+    }
+
+    /// A start reads all other records. Bundles are read when they are needed.
+    pub fn is_bundle(self) -> bool {
+        self.0[0] == BUNDLE
+    }
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match self {
+            Self::Bundle { number, bundle } => Key::new(BUNDLE, *number, &bundle.hash),
+            Self::Signed(signed) => Key::new(1, signed.header.number, signed),
+            Self::Dropped { post, turn, .. } => Key::new(2, post.number, &(post, turn)),
+            Self::Final(proof) => Key::new(3, proof.header.number, &()),
+        }
+    }
+
+    /// Its deadline in the log, which counts in block numbers. No clock can then cost a record.
+    pub fn kept_until(&self) -> u64 {
+        match self {
+            Self::Bundle { number, .. } => *number,
+            Self::Signed(Signed { header, .. }) | Self::Final(Proof { header, .. }) => {
+                header.number.saturating_add(REMEMBERED)
+            }
+            Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
+        }
+    }
+}

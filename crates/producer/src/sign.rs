@@ -1,0 +1,82 @@
+//! Making a post's block. The bundle is encoded while its rules run.
+
+use crate::{
+    Producer,
+    event::{Job, Output, Run},
+    record::{Bundle, PostId, Signed, Wishes},
+    view::Proven,
+};
+use lattice_http::{Code, Problem};
+use lattice_protocol::{Head, Header, Mail, RulesInfo, Tip};
+
+pub(crate) struct Draft {
+    pub turn: u64,
+    pub post: PostId,
+    pub parent: Tip,
+    pub terms: RulesInfo,
+    pub bundle: Bundle,
+    pub wishes: Wishes,
+    /// Without it, the rules are run.
+    pub head: Option<Head>,
+    pub mail: Option<Box<Mail>>,
+}
+
+impl Producer {
+    /// It needs no parent, so posts that wait for their turn can have it done meanwhile.
+    pub(crate) fn encode(
+        &mut self,
+        proven: &Proven,
+        bundle: &Bundle,
+    ) -> Option<Result<Output, Problem>> {
+        let validators = proven.validator_set.thresholds().size();
+        self.jobs.want(Job::Encode { bundle: bundle.clone(), validators })
+    }
+
+    /// `None` while its jobs are under way.
+    pub(crate) fn sign(
+        &mut self,
+        proven: &Proven,
+        draft: Draft,
+    ) -> Option<Result<Signed, Problem>> {
+        let Draft { turn, post, parent, terms, bundle, wishes, head, mail } = draft;
+        let RulesInfo { hash: rules, module, .. } = terms;
+        let (number, Wishes { cpu_ms, parts, .. }) = (post.number, wishes);
+        let encoded = self.encode(proven, &bundle);
+        let ran = head.map(|head| Ok(Output::Head(head))).or_else(|| {
+            let (bundle, parent_head) = (bundle.clone(), parent.head);
+            let run = Run { bundle, number, rules, parent_head, cpu_ms, parts, is_suspect: false };
+            self.jobs.want(Job::Rules(run))
+        });
+        let (head, chunk_root) = match (ran?, encoded?) {
+            (Ok(Output::Head(head)), Ok(Output::ChunkRoot(root))) => (head, root),
+            (Err(why), _) | (_, Err(why)) => return Some(Err(why)),
+            _ => panic!("the edge has given the output of another job"),
+        };
+        if wishes.head.is_some_and(|wished| wished != head) {
+            return Some(Err(Code::WrongHead.because(format!("its head would be {head}"))));
+        }
+        let header = Header {
+            chain: self.chain.clone(),
+            number,
+            parent: parent.id,
+            parent_head: parent.head,
+            parent_line: parent.line,
+            head,
+            line: post.line,
+            rules,
+            bundle_bytes: bundle.bytes().len().try_into().unwrap_or(u32::MAX),
+            chunk_root,
+            cpu_ms,
+            parts,
+            mail,
+        };
+        Some(Ok(Signed {
+            turn,
+            epoch: proven.epoch(),
+            header,
+            bundle: bundle.hash(),
+            module,
+            wishes,
+        }))
+    }
+}

@@ -1,0 +1,87 @@
+//! The two ends of a post. Only this module can make them, and only from a finality proof.
+//!
+//! A line covers all bodies up to its block. So the final block with a post's number either has the
+//! post's line, and is that post, or has another, and then the post can never be final.
+
+use crate::record::PostId;
+use lattice_http::{Code, Problem};
+use lattice_protocol::{BlockId, Proof, RulingKind, Tip};
+
+/// A finality proof that the edge has verified.
+pub(crate) struct Finality {
+    proof: Proof,
+    tip: Tip,
+}
+
+/// Shows that a post is final as this block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Win(BlockId);
+
+/// Shows that this final block has taken the place of a post, or of an ancestor. Nothing else lets a
+/// team send a body again on another parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Loss(Tip);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum End {
+    Final(Win),
+    Lost(Loss),
+    /// It has had one of the two, and nothing is left that tells which.
+    Expired,
+}
+
+impl Finality {
+    pub fn new(proof: Proof) -> Option<Self> {
+        (proof.ruling.kind == RulingKind::Final).then(|| Self { tip: proof.header.tip(), proof })
+    }
+
+    pub fn proof(&self) -> &Proof {
+        &self.proof
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    /// The end of a post with this block's number.
+    pub fn end_of(&self, post: PostId) -> End {
+        assert_eq!(post.number, self.tip.number);
+        if post.line == self.tip.line {
+            End::Final(Win(self.tip.id))
+        } else if self.proof.header.is_old() {
+            // Before version 4 a block had no line, so it may have this very body.
+            End::Expired
+        } else {
+            End::Lost(Loss(self.tip))
+        }
+    }
+}
+
+impl End {
+    /// What it means for the post's children, if anything.
+    pub fn passed_on(self) -> Option<Self> {
+        matches!(self, Self::Lost(_)).then_some(self)
+    }
+}
+
+impl Win {
+    pub fn block(self) -> BlockId {
+        self.0
+    }
+}
+
+impl Loss {
+    pub fn winner(self) -> Tip {
+        self.0
+    }
+
+    pub fn reason(self) -> String {
+        let Tip { number, id, .. } = self.0;
+        format!("it has lost to block {id}, which is final with number {number}")
+    }
+
+    pub fn refusal(self) -> Problem {
+        let lost_to = Some(self.0.id.into());
+        Problem { lost_to, ..Code::WrongParent.because(self.reason()) }
+    }
+}

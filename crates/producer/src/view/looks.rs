@@ -1,0 +1,79 @@
+//! Current looks at the chain. A proof never shows that its height is the newest, so only a look that
+//! began after a post arrived misses nothing that was final then.
+
+use lattice_http::Problem;
+use std::collections::BTreeSet;
+
+/// Posts that come more quickly than this many looks end share them.
+const MOST_OPEN: usize = 8;
+const PAUSE_MS: u64 = 250;
+
+/// An event's place among all events, and its time. Many can share a millisecond.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    count: u64,
+    ms: u64,
+}
+
+impl Moment {
+    pub(crate) fn next(self, ms: u64) -> Self {
+        Self { count: self.count + 1, ms: ms.max(self.ms) }
+    }
+
+    pub(crate) fn ms(self) -> u64 {
+        self.ms
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Looks {
+    /// When the newest that has succeeded began. A pause can fall inside one, so its end says nothing.
+    newest: Option<Moment>,
+    open: BTreeSet<Moment>,
+    failed: Option<(Moment, Problem)>,
+    rests_until_ms: u64,
+    wanted: Option<Moment>,
+}
+
+impl Looks {
+    pub fn has_any_since(&self, moment: Moment) -> bool {
+        self.newest >= Some(moment)
+    }
+
+    /// Whether one began at most so long before `moment`.
+    pub fn has_any_within(&self, ms: u64, moment: Moment) -> bool {
+        self.newest.is_some_and(|began| began.ms + ms >= moment.ms)
+    }
+
+    /// Why the newest that began since `moment` has failed, if one has.
+    pub fn failure_since(&self, moment: Moment) -> Option<&Problem> {
+        self.failed.as_ref().filter(|(began, _)| *began >= moment).map(|(_, why)| why)
+    }
+
+    pub fn want_since(&mut self, moment: Moment) {
+        self.wanted = self.wanted.max(Some(moment));
+    }
+
+    pub fn answer(&mut self, began: Moment, outcome: Result<(), Problem>, now_ms: u64) {
+        self.open.remove(&began);
+        match outcome {
+            Ok(()) => (self.newest, self.failed) = (self.newest.max(Some(began)), None),
+            Err(why) => {
+                (self.failed, self.rests_until_ms) = (Some((began, why)), now_ms + PAUSE_MS)
+            }
+        }
+    }
+
+    /// Ends a pass. Gives the look that is to begin now, and when the next is due.
+    pub fn sweep(&mut self, now: Moment) -> (Option<Moment>, u64) {
+        let covered = self.newest.max(self.open.last().copied());
+        if self.wanted.take() <= covered || self.open.len() >= MOST_OPEN {
+            (None, u64::MAX)
+        } else if now.ms < self.rests_until_ms {
+            (None, self.rests_until_ms)
+        } else {
+            self.open.insert(now);
+            (Some(now), u64::MAX)
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! An edge with a clock of its own. It answers from a chain that the test sets, and calls no backer.
+
+use lattice_http::{Code, Problem, wire::BlockStatus};
+use lattice_producer::{
+    Action, Answer, Ask, Batch, Bundle, Event, Job, Key, Output, Post, Producer, Proven, Record,
+    Ticket,
+    deliver::{Call, Request},
+};
+use lattice_protocol::{
+    BlockId, ChainInfo, Digest, Head, Header, Proof, Reservation, Ruling, RulingKind, Tip,
+};
+use lattice_relay::testing::{Net, chain};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The rules reject a bundle with this.
+pub const INVALID: &str = "invalid";
+
+pub fn post(body: &str, parent: Option<BlockId>) -> Post {
+    Post::new(Bundle::new(body.as_bytes().to_vec().into()), parent)
+}
+
+pub struct Bench {
+    pub core: Producer,
+    pub now_ms: u64,
+    pub round_trip_ms: u64,
+    pub chain: ChainInfo,
+    /// Numbers up to this one have lost their proofs.
+    pub expired: u64,
+    pub is_cut_off: bool,
+    pub holds_writes: bool,
+    pub disk: BTreeMap<Key, Record>,
+    pub handed_in: BTreeSet<BlockId>,
+    pub calls: Vec<Call>,
+    pub withdrawn: Vec<Call>,
+    pub rulings: BTreeMap<BlockId, RulingKind>,
+    pub replies: BTreeMap<Ticket, Result<BlockStatus, Problem>>,
+    pub net: Net,
+    any_proof: Proof,
+    headers: BTreeMap<BlockId, Header>,
+    finals: BTreeMap<u64, Header>,
+    unwritten: Vec<Batch>,
+    /// Each question is answered as things stand half way.
+    asked: Vec<(u64, Ask)>,
+    answered: Vec<(u64, Event)>,
+    tickets: Ticket,
+}
+
+impl Bench {
+    pub fn new() -> Self {
+        let mut net = Net::new(4, 1);
+        let mut info = net.state.chain(&chain(0)).unwrap().info();
+        // Each block then takes one interval of the rate.
+        info.allowance.reservation = Reservation::full(info.allowance.reservation.cpu_ms);
+        let serial = net.include(&chain(0));
+        let applied = net.approve(serial);
+        let mut bench = Self {
+            core: Producer::new(chain(0), net.producer.clone(), 0, []),
+            now_ms: 0,
+            round_trip_ms: 10,
+            chain: info,
+            expired: 0,
+            is_cut_off: false,
+            holds_writes: false,
+            disk: BTreeMap::new(),
+            handed_in: BTreeSet::new(),
+            calls: Vec::new(),
+            withdrawn: Vec::new(),
+            rulings: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            any_proof: net.proof(&applied, 0),
+            net,
+            headers: BTreeMap::new(),
+            finals: BTreeMap::new(),
+            unwritten: Vec::new(),
+            asked: Vec::new(),
+            answered: Vec::new(),
+            tickets: 0,
+        };
+        bench.run(100);
+        bench
+    }
+
+    pub fn set_interval(&mut self, interval_ms: u32) {
+        (self.chain.interval_ms, self.chain.allowance.interval_ms) = (interval_ms, interval_ms);
+    }
+
+    /// Cuts the power, and starts on these records.
+    pub fn restart_with(&mut self, records: Vec<Record>) {
+        self.core = Producer::new(chain(0), self.net.producer.clone(), 0, records);
+        (self.unwritten, self.asked, self.answered, self.handed_in) = Default::default();
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_with(self.disk.values().cloned().collect());
+    }
+
+    pub fn send(&mut self, post: Post) -> Ticket {
+        self.tickets += 1;
+        self.handle(Event::Post(self.tickets, post));
+        self.tickets
+    }
+
+    pub fn reply_to(&mut self, ticket: Ticket) -> Result<BlockStatus, Problem> {
+        for _ in 0..60_000 {
+            if let Some(reply) = self.replies.remove(&ticket) {
+                return reply;
+            }
+            self.run(1);
+        }
+        panic!("the post has no reply after a minute");
+    }
+
+    pub fn ask(&mut self, post: Post) -> Result<BlockStatus, Problem> {
+        let ticket = self.send(post);
+        self.reply_to(ticket)
+    }
+
+    /// Posts these, each on the one before.
+    pub fn queue<const N: usize>(&mut self, bodies: [&str; N]) -> [Header; N] {
+        bodies.map(|body| self.ask(post(body, None)).unwrap().header)
+    }
+
+    pub fn status(&self, header: &Header) -> BlockStatus {
+        self.core.status(header.id()).expect("the gateway remembers it")
+    }
+
+    /// Another gateway's block.
+    pub fn foreign(&self, parent: Tip, body: &str) -> Header {
+        Header { line: parent.line.then(body.as_bytes()), ..self.net.child(&chain(0), parent, 1) }
+    }
+
+    pub fn include(&mut self, header: &Header) {
+        self.headers.insert(header.id(), header.clone());
+        self.chain.included = header.tip();
+    }
+
+    pub fn finalize(&mut self, header: &Header) {
+        if self.chain.included.number <= header.number {
+            self.include(header);
+        }
+        self.finals.insert(header.number, header.clone());
+        self.chain.finalized = header.tip();
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now_ms += 1;
+            let (now_ms, is_open) = (self.now_ms, !self.is_cut_off);
+            for (_, ask) in
+                Vec::from_iter(self.asked.extract_if(.., |it| it.0 <= now_ms && is_open))
+            {
+                self.answered
+                    .push((now_ms + self.round_trip_ms / 2, Event::Answer(ask, self.answer(ask))));
+            }
+            for (_, event) in Vec::from_iter(self.answered.extract_if(.., |it| it.0 <= now_ms)) {
+                self.handle(event);
+            }
+            while !self.holds_writes && !self.unwritten.is_empty() {
+                let batch = self.unwritten.remove(0);
+                self.disk.extend(batch.records.iter().map(|record| (record.key(), record.clone())));
+                self.handle(Event::Synced(batch.synced()));
+            }
+            if self.core.wake_ms() <= now_ms {
+                self.handle(Event::Timer);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        self.core.handle(self.now_ms, event);
+        while let Some(action) = self.core.poll() {
+            match action {
+                Action::Reply(ticket, reply) => {
+                    assert!(self.replies.insert(ticket, reply.map(|it| it.status())).is_none());
+                }
+                Action::Append(batch) => self.unwritten.push(batch),
+                Action::Prune(first) => self.disk.retain(|_, record| record.kept_until() >= first),
+                Action::Ask(ask @ Ask::Bundle(..)) => {
+                    self.answered.push((0, Event::Answer(ask, self.answer(ask))))
+                }
+                Action::Ask(ask) => self.asked.push((self.now_ms + self.round_trip_ms / 2, ask)),
+                Action::Run(job) => self.answered.push((0, Event::Ran(job.clone(), output(job)))),
+                Action::Call(call, Request::HandIn { .. }) => {
+                    self.handed_in.insert(call.block);
+                    self.calls.push(call);
+                }
+                Action::Call(call, Request::Withdraw) => self.withdrawn.push(call),
+                Action::Call(..) | Action::Tell(_) => {}
+            }
+        }
+    }
+
+    fn answer(&self, ask: Ask) -> Result<Answer, Problem> {
+        let not_now = || Code::Unavailable.because("not now");
+        match ask {
+            Ask::Look(_) | Ask::News => {
+                let (validator_set, chain) = (self.net.validator_set.clone(), self.chain.clone());
+                Ok(Answer::Chain(Proven { validator_set, height: self.now_ms, chain }))
+            }
+            Ask::Final(number) if number <= self.expired => Err(Code::Expired.because("too old")),
+            Ask::Final(number) => {
+                let header = self.finals.get(&number).ok_or_else(not_now)?.clone();
+                let ruling = Ruling { block: header.id(), ..self.any_proof.ruling };
+                Ok(Answer::Proof(Proof { header, ruling, ..self.any_proof.clone() }))
+            }
+            Ask::Header(id, _) => self
+                .headers
+                .get(&id)
+                .cloned()
+                .map(Answer::Header)
+                .ok_or(Code::UnknownBlock.because("no")),
+            Ask::Group(_) => Ok(Answer::Group { members: vec![0, 1, 2, 3], spares: Vec::new() }),
+            Ask::Bundle(key, _) => match self.disk.get(&key) {
+                Some(Record::Bundle { bundle, .. }) => Ok(Answer::Bundle(bundle.clone())),
+                _ => Err(not_now()),
+            },
+            Ask::Ruling(block) => {
+                let ruling = Ruling {
+                    block,
+                    kind: *self.rulings.get(&block).ok_or_else(not_now)?,
+                    ..self.any_proof.ruling
+                };
+                Ok(Answer::Proof(Proof {
+                    header: self.headers[&block].clone(),
+                    ruling,
+                    ..self.any_proof.clone()
+                }))
+            }
+            Ask::Recent(_) => Ok(Answer::Recent),
+        }
+    }
+}
+
+pub fn head(rules: Digest, parent: Head, bundle: &Bundle) -> Head {
+    Head(Digest::of("head", &(rules, parent, bundle.hash())).0)
+}
+
+fn output(job: Job) -> Result<Output, Problem> {
+    match job {
+        Job::Encode { bundle, .. } => Ok(Output::ChunkRoot(bundle.hash())),
+        Job::Rules(run) if run.bundle.bytes() == INVALID => Err(Code::InvalidBlock.because("no")),
+        Job::Rules(run) => Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle))),
+    }
+}

@@ -1,0 +1,7 @@
+//! The core, on an edge that a test scripts. The simulator plays it among real validators.
+
+mod backers;
+mod bench;
+mod disks;
+mod ends;
+mod posts;

@@ -1,0 +1,136 @@
+//! Which posts are taken, and when.
+
+use crate::bench::{Bench, INVALID, head, post};
+use lattice_http::{Code, wire::Stage};
+use lattice_producer::{Post, Wishes};
+use lattice_protocol::{BlockId, Digest, RulesInfo, Terms, queue};
+
+/// Bug 1790. The clock is the bench's own.
+#[test]
+fn a_chain_of_100_ms_that_awaits_each_answer_keeps_up_100_ms_from_the_validators() {
+    let mut bench = Bench::new();
+    bench.round_trip_ms = 110;
+    bench.set_interval(100);
+    let (began_ms, mut parent) = (bench.now_ms, BlockId::ZERO);
+    for turn in 0..100 {
+        bench.run((began_ms + 100 * turn).saturating_sub(bench.now_ms));
+        parent = bench.ask(post(&turn.to_string(), Some(parent))).unwrap().id;
+    }
+    assert!(bench.now_ms < began_ms + 100 * 100, "it is {} ms in", bench.now_ms - began_ms);
+}
+
+/// Bug 1020.
+#[test]
+fn an_old_look_takes_no_post_behind_a_queued_block() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    bench.is_cut_off = true;
+    let rival = bench.foreign(first.tip(), "theirs");
+    [&first, &rival].into_iter().for_each(|it| bench.finalize(it));
+    bench.run(300);
+    let ticket = bench.send(post("b", Some(first.id())));
+    bench.run(100);
+    bench.is_cut_off = false;
+    assert_eq!(bench.reply_to(ticket).unwrap_err().lost_to, Some(rival.id().into()));
+}
+
+#[test]
+fn only_a_block_that_is_on_its_way_from_here_lets_its_child_go_by_an_earlier_look() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    bench.include(&first);
+    bench.run(30);
+    let rival = bench.foreign(first.tip(), "theirs");
+    bench.include(&rival);
+    assert_eq!(bench.ask(post("b", Some(first.id()))).unwrap_err().code, Code::Contested);
+}
+
+#[test]
+fn posts_that_overlap_share_their_round_trips_and_keep_their_order() {
+    let mut bench = Bench::new();
+    let began_ms = bench.now_ms;
+    bench.round_trip_ms = 100;
+    let tickets = ["a", "b", INVALID, "c", "d"].map(|body| bench.send(post(body, None)));
+    let numbers = tickets.map(|it| bench.reply_to(it).map(|it| it.number).map_err(|it| it.code));
+    assert_eq!(numbers, [Ok(1), Ok(2), Err(Code::InvalidBlock), Ok(3), Ok(4)]);
+    assert!(bench.now_ms < began_ms + 120);
+}
+
+#[test]
+fn in_an_outage_only_a_repeat_is_answered() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    bench.is_cut_off = true;
+    bench.restart();
+    let repeat = bench.ask(post("a", Some(BlockId::ZERO))).unwrap();
+    assert_eq!((repeat.id, repeat.at_least), (first.id(), true));
+    for body in ["b", INVALID] {
+        let post = Post { is_current: false, ..post(body, Some(first.id())) };
+        assert_eq!(bench.ask(post).unwrap_err().code, Code::Unavailable);
+    }
+    assert!(bench.core.readiness(bench.now_ms).is_err() && bench.handed_in.is_empty());
+}
+
+#[test]
+fn bad_posts_are_refused_and_leave_nothing_on_disk() {
+    let mut bench = Bench::new();
+    bench.chain.schedule[0].limits.bundle_bytes = 10;
+    let wishes = Wishes { rules: Some(Digest::ZERO), ..Wishes::default() };
+    for (post, code) in [
+        (post("", None), Code::EmptyBundle),
+        (post("eleven long", None), Code::TooLarge),
+        (post("a", Some(BlockId([7; 32]))), Code::UnknownParent),
+        (Post { wishes, ..post("a", None) }, Code::WrongRules),
+    ] {
+        assert_eq!(bench.ask(post).unwrap_err().code, code);
+    }
+    bench.chain.suspended = true;
+    assert_eq!(bench.ask(post("a", None)).unwrap_err().code, Code::Suspended);
+    assert!(bench.disk.is_empty());
+}
+
+#[test]
+fn the_queue_is_limited_by_its_length_and_by_the_chains_rate() {
+    for (interval_ms, most) in [(100, queue(100)), (6000, 16 + 5)] {
+        let mut bench = Bench::new();
+        bench.set_interval(interval_ms);
+        let mut replies = (0..).map(|turn: u64| bench.ask(post(&turn.to_string(), None)));
+        assert!(replies.by_ref().take(most as usize).all(|reply| reply.is_ok()));
+        assert_eq!(replies.next().unwrap().unwrap_err().code, Code::Busy);
+    }
+}
+
+fn order(bench: &mut Bench, module: u8) -> RulesInfo {
+    let terms = Terms { module: Digest([module; 32]), ..bench.chain.schedule[0].terms() };
+    bench.chain.schedule.truncate(1);
+    bench.chain.schedule.push(RulesInfo::new(terms, bench.chain.included.number + 1, u64::MAX));
+    bench.chain.schedule[1]
+}
+
+/// Bug 303.
+#[test]
+fn no_200_rests_on_terms_that_an_order_can_overwrite() {
+    let mut bench = Bench::new();
+    order(&mut bench, 1);
+    let ticket = bench.send(post("a", Some(BlockId::ZERO)));
+    bench.run(1000);
+    let second = order(&mut bench, 2);
+    assert_eq!(bench.reply_to(ticket).unwrap_err().code, Code::Dropped);
+
+    let doubt = bench.ask(post("a", Some(BlockId::ZERO))).unwrap_err();
+    assert_eq!(doubt.code, Code::Internal);
+    let header = bench.handed_in.iter().find_map(|id| bench.core.status(*id)).unwrap().header;
+    bench.include(&header);
+    let status = bench.ask(post("a", Some(BlockId::ZERO))).unwrap();
+    assert_eq!((status.stage, status.header.rules), (Stage::Included, second.hash));
+}
+
+#[test]
+fn a_stated_head_picks_the_module_that_gives_it() {
+    let mut bench = Bench::new();
+    let (old, post) = (bench.chain.schedule[0].hash, post("a", None));
+    order(&mut bench, 1);
+    let wishes =
+        Wishes { head: Some(head(old, bench.chain.included.head, &post.bundle)), ..post.wishes };
+    assert_eq!(bench.ask(Post { wishes, ..post }).unwrap().header.rules, old);
+}

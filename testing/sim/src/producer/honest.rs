@@ -1,0 +1,125 @@
+//! An honest producer: it makes blocks when they are due, and the real core delivers them.
+//!
+//! Like a user of the library, it has no disk, states its heads, and takes no look for a post.
+
+use super::Producer;
+use crate::{
+    Truth,
+    gateway::{Bodies, Gateway, Station, Watch},
+    machine::Site,
+};
+use commonware_runtime::Clock;
+use lattice_client::wire::BlockStatus;
+use lattice_net::now_ms;
+use lattice_producer::{Post, PostId, Wishes};
+use lattice_protocol::BlockId;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// The block that each post is owed as, until it is final.
+#[derive(Default)]
+struct Owed(Mutex<BTreeMap<PostId, (Arc<Site>, BlockId)>>);
+
+impl Watch for Owed {
+    fn signed(&self, site: &Arc<Site>, truth: &Arc<Truth>) {
+        let mut all = self.0.lock();
+        let Some(owed) = all.get_mut(&PostId::of(&truth.header.body)) else { return };
+        let (earlier, block) = std::mem::replace(owed, (site.clone(), truth.id()));
+        earlier.checker.pass_on(block, &site.checker, truth.id());
+    }
+
+    fn told(&self, status: &BlockStatus) {
+        if status.stage.is_end() {
+            self.0.lock().remove(&PostId::of(&status.header));
+        }
+    }
+}
+
+impl Producer {
+    /// Each block is owed from when it is due, also while the core has no room for it.
+    pub(super) async fn work_honestly(self) {
+        let (bodies, owed) = (Arc::<Bodies>::default(), Arc::<Owed>::default());
+        let (producer, key, watch) = (self.clone(), self.key.clone(), owed.clone());
+        let gateway = Gateway::new(Station {
+            producer,
+            key,
+            name: 0,
+            distance_ms: 0,
+            disk: None,
+            bodies: bodies.clone(),
+            watch,
+        });
+        gateway.start();
+        let (made, mut backlog) = mpsc::unbounded_channel();
+        let post = async {
+            while let Some(post) = backlog.recv().await {
+                // A refused post is not taken, and this gateway never loses a reply.
+                while !matches!(gateway.post(Post::clone(&post)).await, Some(Ok(_))) {
+                    gateway.supervise();
+                    self.site.context.sleep(PAUSE).await;
+                }
+            }
+        };
+        futures::join!(self.clone().make_when_due(&bodies, &owed, made), post);
+        while !owed.0.lock().is_empty() {
+            gateway.supervise();
+            self.site.context.sleep(4 * PAUSE).await;
+        }
+        gateway.kill();
+    }
+
+    async fn make_when_due(
+        mut self,
+        bodies: &Bodies,
+        owed: &Owed,
+        made: mpsc::UnboundedSender<Post>,
+    ) {
+        let (mut newest, mut turns) = (self.chain.origin(), self.turns());
+        while turns.next(&self).await {
+            self = self.successor().unwrap_or(self);
+            // Without a timetable it stays close to the relay chain.
+            if self.load.phase_ms.is_none() && newest.number >= self.tip().number + 3 {
+                continue;
+            }
+            let truth = self.make(newest, None);
+            newest = truth.header.body.tip();
+            self.site.checker.owed(truth.id());
+            owed.0.lock().insert(newest.into(), (self.site.clone(), newest.id));
+            let bundle = bodies.add_made(&truth, self.site.validator_set.thresholds().size());
+            let wishes =
+                Wishes { head: Some(newest.head), parts: self.load.parts, ..Wishes::default() };
+            _ = made.send(Post { wishes, is_current: false, ..Post::new(bundle, None) });
+        }
+    }
+
+    pub(super) fn turns(&self) -> Turns {
+        // A block that is due just as the load ends is left out, so one that is due now is not.
+        let interval = Duration::from_millis(self.load.interval_ms.into());
+        let is_due = self.load.phase_ms.is_some() && self.pause() == interval;
+        Turns { began_ms: now_ms(&self.site.context), is_due }
+    }
+}
+
+/// A producer's timetable.
+pub(super) struct Turns {
+    began_ms: u64,
+    is_due: bool,
+}
+
+impl Turns {
+    /// Waits for the next, and gives false if there is none.
+    pub async fn next(&mut self, producer: &Producer) -> bool {
+        let (context, [from_ms, until_ms]) = (&producer.site.context, producer.load.active_ms);
+        loop {
+            let is_due = std::mem::take(&mut self.is_due);
+            context.sleep(if is_due { Duration::ZERO } else { producer.pause() }).await;
+            let age_ms = now_ms(context) - self.began_ms;
+            if age_ms >= from_ms {
+                return !producer.is_retired() && age_ms < until_ms;
+            }
+        }
+    }
+}
