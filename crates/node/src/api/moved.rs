@@ -13,7 +13,7 @@ use super::{
 use axum::{
     body::{Body, to_bytes},
     extract::{Request, State},
-    http::Method,
+    http::{Method, header::CONTENT_TYPE},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -126,14 +126,16 @@ async fn until_closed(api: Arc<Api>, request: Request, next: Next) -> Result<Res
     if request.method() == Method::POST {
         return Ok(next.run(request).await);
     }
-    let is_stream = request.uri().path().ends_with("/events");
     let response = tokio::select! {
         response = next.run(request) => response,
         moved = api.clone().closing() => return Err(moved),
     };
     api.stands()?;
+    // Not by the path, since a chain may be called `events`. A body that is cut cannot be signed.
+    let is_stream =
+        response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
     let cut = |body: Body| Body::from_stream(body.into_data_stream().take_until(api.closing()));
-    Ok(if is_stream && response.status().is_success() { response.map(cut) } else { response })
+    Ok(if is_stream { response.map(cut) } else { response })
 }
 
 async fn if_lasting(api: &Api, life: Life, response: Response) -> Result<Response, Problem> {
