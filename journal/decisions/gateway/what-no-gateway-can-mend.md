@@ -24,5 +24,5 @@ The owner can upgrade the rules. A refund without the receiver's word would pay 
 
 ## A block that is called `expired` or `dropped` may be final
 
-Both stages say just that. A dropped block has left the gateway with its signature, so nobody can recall it. An expired one has no proof left, and the gateway says `final` of it where its archive or a twin shows that.
+Both stages say just that, and [free no body](final-or-lost.md). A dropped block has left the gateway with its signature, so nobody can recall it. An expired one has no proof left, and the gateway says `final` of it where its archive or a twin shows that.
 A gateway without an archive could also follow its own headers down from the final tip, if it has them all. That is not built, and would give a `final` without a proof.
