@@ -87,7 +87,7 @@ def new_chain_old_silence(net: Net) -> bool:
 
 @case("landing")
 def rival_like_an_envelope(net: Net) -> bool:
-    """On a chain without mail, a rival that looks like an envelope around the winner learns that it is lost (bugs 1882, 2323)."""
+    """A plain rival that looks like an envelope around the winner learns that it is lost (bugs 1882, 2323)."""
     begin(net, 86400)
     bank, notary = Chain(net, "bank", ""), Chain(net, "notary", "", module=net.module(1))
     parent, winner = ZERO, notary.make(b"\0\0pay")["id"]
