@@ -70,7 +70,8 @@ def decisions(pages: list[Page]) -> list[str]:
     lines = []
     pages = sorted(pages, key=lambda page: (page.path.parent, bool(page.since), page.path.stem))
     for folder, of_folder in groupby(pages, lambda page: page.path.parent.relative_to(INDEX.parent)):
-        lines += [f"## {folder.name.replace('-', ' ').capitalize()}", "", "| file | what it says | since then |", "|---|---|---|"]
+        title = folder.name.replace("-", " ").capitalize()
+        lines += [f"## {title}", "", "| file | what it says | since then |", "|---|---|---|"]
         for page in of_folder:
             row = f"| [{page.path.stem}]({page.path.name}) | {page.summary or page.title} | {page.since} |"
             lines.append(row.replace("](", f"]({folder}/"))
@@ -97,7 +98,10 @@ def main() -> None:
     pages = [read(path) for path in INDEX.parent.glob("*/**/*.md") if path.name != INDEX.name]
     bugs = sorted(bug(page) for page in pages if page.path.match("bug-*"))
     others = [page for page in pages if not page.path.match("bug-*")]
-    indexes = {INDEX: [HEAD, "", *decisions(others)], INDEX.parent / "bugs/README.md": [BUGS, *(row for _, row in bugs), ""]}
+    indexes = {
+        INDEX: [HEAD, "", *decisions(others)],
+        INDEX.parent / "bugs/README.md": [BUGS, *(row for _, row in bugs), ""],
+    }
     for path, lines in indexes.items():
         if not check:
             path.write_text("\n".join(lines), "utf-8")

@@ -82,7 +82,8 @@ def successor(net: Net, old: dict[int, Server], members: list[int], epoch: int, 
         (net.folder / f"{i}.card").write_text(net.must("keygen", *key, *place))
     shared, genesis = net.folder / "shared", follows or next(iter(old.values())).home / "genesis.json"
     many_leave = ["--trust-leavers"] * (len({*old} - {*members}) > len(old) // 3)
-    plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *many_leave, *(f"{i}.card" for i in members))
+    cards = [f"{i}.card" for i in members]
+    plan = net.must("ceremony", "plan", "--folder", shared, "--follows", genesis, *many_leave, *cards)
     net.add("successor", n=len(members))
     join, new = ["change", "join", "--folder", str(shared), "--plan", plan], {}
     for i in {*old, *members}:
