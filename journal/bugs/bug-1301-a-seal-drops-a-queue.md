@@ -1,6 +1,8 @@
 # Bug 1301: A seal dropped the queue of a gateway that still ran
 
-**Fixed in part.** The guide to the carry-over warned of it. The seal changes a chain's rules, so a gateway of the first release drops its queued blocks, which had got 200.
+**Fixed.** The seal is gone. `lattice migrate` stops no chain by an order, and copies a gateway's queue as it is. The rest of this page is about the seal.
+
+The guide to the carry-over warned of it. The seal changes a chain's rules, so a gateway of the first release drops its queued blocks, which had got 200.
 
 **The first fix.** `change seal` gives no order until every chain has stood still for longer than one with a queue would: half its interval and about 6 s, and a minute at most. After two minutes it fails and names the busy chains.
 

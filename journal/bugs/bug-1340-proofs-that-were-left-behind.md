@@ -14,3 +14,5 @@ Rust and JavaScript do the same.
 **The tests.** Five new vectors in `golden/proofs/cases.json`, which both verifiers play. The Rust test failed before, at the first of them. No earlier vector changed.
 
 **The cost.** `ProofError` has two more variants. A wrong link costs one more check of a signature.
+
+**The seal is gone since.** No registrar can restart a network that [`lattice migrate`](../decisions/epochs-and-versions/revivals.md) has closed. The check stays for the networks that were carried over.

@@ -1,6 +1,8 @@
 # Bug 2070: A cut of memory that was called off during a seal came back
 
-**Fixed in part.** The test of the fixes at 231d2201 found it.
+**Fixed.** The seal is gone. `lattice migrate` gives no order, and so has none to undo.
+
+The test of the fixes at 231d2201 found it.
 
 **The cause.** The seal had already raised those rules, so [the fix of 2045](bug-2045-a-limit-during-a-seal.md) saw no change in them.
 

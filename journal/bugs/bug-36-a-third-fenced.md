@@ -1,6 +1,6 @@
 # Bug 36: with a third fenced at once, the network stops for good
 
-**Fixed in part.** Exactly 200 of 600 now come back by themselves. With more, no automatic way out is safe, but the network still serves what it holds.
+**Fixed.** Exactly 200 of 600 come back by themselves. With more, no automatic way out is safe, so the operators [revive the network](../decisions/epochs-and-versions/revivals.md). It serves what it holds meanwhile.
 
 ## How it shows
 
@@ -22,7 +22,7 @@ makes them finalize another block at h + 1 in the second, with only one liar amo
 `faulty` liars make a quorum. Waiting does not help, since the liars can keep it up for ever.
 
 A way out must therefore trust something more: that fewer lie, or that the operators know the last final
-block. That is a decision for people, and nothing supports it yet but founding a new network.
+block. That is a decision for people, which `lattice migrate` carries out.
 
 ## Exactly a third: fixed
 

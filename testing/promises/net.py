@@ -275,7 +275,7 @@ class Net:
         self.file, self.lock, self.began = open(folder / "record.jsonl", "w"), threading.Lock(), time.monotonic()
         self.v, self.gateways, self.chains, self.liars, self.wires, self.far = [], [], [], [], None, None
         self.gateway_ports = itertools.count(18200)
-        self.program = LATTICE
+        self.program, self.machines = LATTICE, AMPLE
         self.env = {}  # For servers and commands.
         self.others = []  # Floods and lying servers.
         self.saved, self.saved_at, self.over, self.skipped_s = [], {}, threading.Event(), 0
@@ -389,7 +389,7 @@ class Net:
             card = self.must("keygen", f"h{i}/seed.key", "--validator", f"{host}:{18000 + i}", "--api", f"http://{host}:{api + i}")
             (self.folder / f"h{i}/card").write_text(card)
         self.keys = {name: self.must("keygen", f"{name}.key") for name in ("registrar", "owner", "a", "b")}
-        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *AMPLE, *(f"h{i}/card" for i in everyone))
+        plan = self.must("ceremony", "plan", "--folder", "shared", "--registrar", self.keys["registrar"], "--pace-ms", pace_ms, *self.machines, *(f"h{i}/card" for i in everyone))
         meeting = ("--folder", "shared", "--plan", plan)
         at_once(lambda i: self.must("ceremony", "attend", *meeting, "--key", f"h{i}/seed.key"), everyone, self.n)
         genesis = json.loads(self.must("ceremony", "verify", *meeting))
@@ -413,7 +413,7 @@ class Net:
             if i in self.liars or lies:
                 (home / "clock").write_text("0")
                 attack = dict(from_ms=0, behaviours=liars[i]) if i in self.liars else None
-                orders = dict(attack=attack, allies=self.liars, lies=lies, strikes=[], clock=str(home / "clock"))
+                orders = dict(attack=attack, allies=self.liars, strikes=[], clock=str(home / "clock"), **(dict(lies=lies) if lies else {}))
                 (home / "orders.json").write_text(json.dumps(orders))
                 command = [self.program + "-rogue", "--orders", str(home / "orders.json"), *command[2:]]
             self.v.append(Server(self, f"v{i}", 18100 + seat, home, command))

@@ -24,10 +24,10 @@ const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 /// Another validator is asked for a long answer after this.
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 /// The keys of the most validators, the links of many epochs, or the records of the most chains.
-const MOST_BYTES: usize = 32 << 20;
+pub(crate) const MOST_BYTES: usize = 32 << 20;
 /// Twice the most modules, since a genesis has them in hex.
 const MOST_OPENING_BYTES: usize = (1 << 30) + MOST_BYTES;
-const FORWARDERS: usize = 8;
+pub(crate) const FORWARDERS: usize = 8;
 
 impl Client {
     /// For a caller that has asked the later epochs itself. A closed epoch gives it denials too.
@@ -162,8 +162,10 @@ impl Client {
             PhaseInfo::Closed { successor, apis, .. } => Some((successor, apis)),
             _ => None,
         };
-        let Some((hash, apis)) = self.polling().change(None, closed).await? else {
-            return Ok(None);
+        let (hash, apis) = match self.polling().change(None, closed).await {
+            Ok(Some(closed)) => closed,
+            Ok(None) => return Ok(None),
+            Err(silence) => return self.revived().await.map(Some).ok_or(silence),
         };
         let next = self.successor_at(hash, &apis).await?;
         // Anybody on the path could have given unsigned words, and named keys of its own.
@@ -258,7 +260,8 @@ impl Client {
         self.agreed(self.certain(), &ask).await.is_ok()
     }
 
-    /// Waits for [`Self::successor`]. It asks only once some request has been answered `moved`.
+    /// Waits for [`Self::successor`]. It asks only once some request has been answered `moved`, or for
+    /// another genesis.
     pub async fn wait_successor(&self) -> Self {
         loop {
             let _ = self.0.has_moved.subscribe().wait_for(|has_moved| *has_moved).await;
@@ -340,7 +343,8 @@ impl Client {
             if !matches!(info, Ok(Ok(_))) && self.locations() != moves {
                 info = look().await;
             }
-            if info.is_ok_and(|info| info.is_ok_and(is_closed))
+            let is_gone = !matches!(info, Ok(Ok(_))) && *self.0.has_moved.borrow();
+            if (is_gone || info.is_ok_and(|info| info.is_ok_and(is_closed)))
                 && let Ok(Some(successor)) = self.successor().await
             {
                 self = successor;

@@ -28,6 +28,7 @@ mod reads;
 mod recency;
 mod remote;
 mod resolver;
+mod revival;
 mod rules;
 mod search;
 mod sizes;

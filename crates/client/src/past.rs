@@ -46,9 +46,10 @@ pub fn inherited(later: Problem, status: BlockStatus) -> Result<BlockStatus, Pro
 }
 
 impl Client {
-    /// A client of the epoch before, whether or not that still serves.
+    /// A client of the epoch before, whether or not that still serves. One that was revived never does.
     pub fn predecessor(&self) -> Option<Self> {
-        self.validator_set().predecessor().map(|keys| self.before(keys))
+        let own = self.validator_set();
+        own.predecessor().filter(|_| own.revival().is_none()).map(|keys| self.before(keys))
     }
 
     pub(crate) fn before(&self, predecessor: Arc<ValidatorSet>) -> Self {

@@ -13,7 +13,7 @@ use lattice_client::Draft;
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_protocol::{
     BlockId, ChainName, Header, SignedHeader, Tip, ValidatorSet, decode, encode,
-    format::{FIRST_GATEWAY_DISK, GATEWAY_DISK, UnknownVersion},
+    format::{GATEWAY_DISK, UnknownVersion},
 };
 use parking_lot::Mutex;
 use std::{
@@ -31,10 +31,16 @@ pub enum DiskError {
     #[error("another gateway is using the data directory {0}")]
     Locked(PathBuf),
     #[error(
-        "the data directory {0} belongs to another chain or genesis; if its network was carried \
-         over, copy it with `lattice change gateway`, and if it is from a later epoch, give that genesis"
+        "the data directory {0} belongs to another chain or genesis; if it is from a later epoch, \
+         give that genesis"
     )]
     Foreign(PathBuf),
+    #[error(
+        "{0} is the data directory of an earlier release, and is unchanged. Once the network has a \
+         genesis of version 4, run `lattice migrate gateway --genesis GENESIS {0} NEW`, and start the \
+         gateway with that genesis and `--data NEW`. docs/upgrading.md has the steps"
+    )]
+    EarlierRelease(PathBuf),
     #[error(
         "{0} cannot be the archive: it is in use, or is a data directory, or the archive of \
          another chain, network or release"
@@ -390,8 +396,8 @@ pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
 fn vet_version(root: &Path, written: &str) -> Result<(), DiskError> {
     if let Some((version, _)) = written.split_once(' ') {
         let version = version.parse::<u64>().unwrap_or(0);
-        if FIRST_GATEWAY_DISK.check(version).is_ok() {
-            return Err(DiskError::Foreign(root.to_owned()));
+        if (1..GATEWAY_DISK.oldest.into()).contains(&version) {
+            return Err(DiskError::EarlierRelease(root.to_owned()));
         }
         let known = GATEWAY_DISK.check(version);
         known.map_err(|unknown| DiskError::Version(root.to_owned(), unknown))?;

@@ -38,6 +38,7 @@ mod twin_files;
 mod twins;
 mod wishes;
 
+pub use archive::ArchiveWriter;
 pub use disk::{DiskError, vet_format};
 pub use founding::found;
 pub use mail::Senders;

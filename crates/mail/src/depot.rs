@@ -15,8 +15,9 @@ const HASH_SHARE: usize = 4;
 /// The validators that keep this chain's untaken messages. In a small network, all do.
 pub fn keepers(validator_set: &ValidatorSet, sender: &ChainName) -> Vec<ValidatorIndex> {
     let mut all = Vec::from_iter(validator_set.thresholds().indices());
+    let founding = validator_set.founding_hash();
     for place in 0..KEEPERS.min(all.len()) {
-        let draw = Digest::of("keeper", &(validator_set.hash(), sender, place as u8)).0;
+        let draw = Digest::of("keeper", &(founding, sender, place as u8)).0;
         let draw = u32::from_le_bytes([draw[0], draw[1], draw[2], draw[3]]) as usize;
         let other = place + draw % (all.len() - place);
         all.swap(place, other);

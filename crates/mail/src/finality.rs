@@ -74,6 +74,11 @@ impl Finality {
         }
     }
 
+    /// Unless it shows a tip.
+    pub fn proof(&self) -> Option<&Proof> {
+        if let Evidence::Ruling(proof) = &self.evidence { Some(proof) } else { None }
+    }
+
     fn certificate(&self) -> &FinalityCertificate {
         match &self.evidence {
             Evidence::Ruling(proof) => &proof.finality_certificate,

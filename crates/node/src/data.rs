@@ -175,7 +175,7 @@ impl DataDir {
                     .contains(&name)
                 || [crate::api::HALTED, crate::api::AWAITED].contains(&name)
                 || number_of_start(name).is_some()
-                || name == crate::api::UNTAKEN
+                || [crate::api::UNTAKEN, crate::estate::FOLDER].contains(&name)
                 || [crate::api::MAILBOXES, crate::api::RESTORING, crate::moves::LATER_FILE]
                     .contains(&name)
         })

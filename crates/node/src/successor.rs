@@ -1,16 +1,14 @@
 //! Founding a validator of a later epoch, with the keys of an earlier one.
 //!
-//! Two things must happen only once in a key's life, whatever becomes of its disks, so notes of them
-//! are kept beside the key. It accepts one carry-over, or two networks could go on from the same tips.
-//! And it is founded once under each genesis, or it could contradict its votes (R11).
+//! A key is founded once under each genesis, whatever becomes of its disks, or it could contradict its
+//! votes (R11). So a note of that is kept beside the key.
 
 use crate::{Config, Identity, data::DataDir};
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use lattice_files::{self as files, PUBLIC};
-use lattice_protocol::{Digest, ValidatorSet};
+use lattice_protocol::ValidatorSet;
 use std::{
     fs,
-    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -45,16 +43,11 @@ pub fn found_successor(
     let directory = DataDir::lock_unused(&data, UNFINISHED)?;
     let holds_home = std::path::absolute(home)?.starts_with(std::path::absolute(&data)?);
     ensure!(!holds_home, "the data directory must not hold the validator's home");
-    let mut note = "founded".to_owned();
-    match new.seats() {
-        None => accept_only(&key.with_added_extension("successor"), new.hash())?,
-        Some(_) => note += &format!("-{}", new.hash()),
-    }
     files::make_folder(home)?;
     files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)?;
 
     let is_witnessed = witness.is_some_and(Path::exists);
-    found_once(&key.with_added_extension(note), is_witnessed, &directory, &data)?;
+    found_once(&note_of_founding(key, new), is_witnessed, &directory, &data)?;
     if let Some(witness) = witness.filter(|_| !is_witnessed)
         && let Err(error) = files::create(witness, b"\n", PUBLIC)
     {
@@ -67,6 +60,24 @@ pub fn found_successor(
     config.save(&path)?;
     _ = fs::remove_file(data.join(UNFINISHED));
     Ok(path)
+}
+
+/// The same in the home that the validator has. `finish` adds to the new `data` directory, and writes
+/// the configuration last.
+pub fn found_revived(
+    (key, data): (&Path, &Path),
+    identity: &Identity,
+    finish: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let directory = DataDir::lock_unused(data, UNFINISHED)?;
+    found_once(&note_of_founding(key, &identity.validator_set), false, &directory, data)?;
+    finish()?;
+    _ = fs::remove_file(data.join(UNFINISHED));
+    Ok(())
+}
+
+fn note_of_founding(key: &Path, epoch: &ValidatorSet) -> PathBuf {
+    key.with_added_extension(format!("founded-{}", epoch.hash()))
 }
 
 /// The `note` names the one directory that was founded.
@@ -88,31 +99,26 @@ fn found_once(
     Ok(())
 }
 
-/// Refuses the predecessor's data directory, before anything is written there.
-pub(crate) fn check_apart(data: &Path, identity: &Identity) -> anyhow::Result<()> {
-    let (follows, key) = (&identity.validator_set.genesis().follows, identity.keys.seed.identity());
-    ensure!(
-        !follows.iter().any(|it| crate::data::belongs_to(data, it.predecessor, key.public())),
-        "{} is from the last epoch, and stays with the old validator; run the new one with the \
-         configuration that `lattice change join` or `lattice change accept` wrote (see \
-         docs/changing-validators.md or docs/carry-over.md)",
-        data.display()
-    );
-    Ok(())
+/// The note beside a key which says that it has left this epoch for a revival (R23).
+pub fn note_of_leaving(key: &Path, epoch: &ValidatorSet) -> PathBuf {
+    key.with_added_extension(format!("left-{}", epoch.hash()))
 }
 
-fn accept_only(note: &Path, hash: Digest) -> anyhow::Result<()> {
-    let unusable = || format!("cannot keep the note {} beside the key", note.display());
-    match files::create(note, format!("{hash}\n").as_bytes(), PUBLIC) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-        created => created.with_context(unusable)?,
-    }
-    let accepted = files::read_text(note).with_context(unusable)?;
+/// Refuses an epoch that the key has left, and the predecessor's data directory, before anything is
+/// written there.
+pub(crate) fn check_apart(config: &Config, identity: &Identity) -> anyhow::Result<()> {
+    let (own, key) = (&identity.validator_set, identity.keys.seed.identity().public());
     ensure!(
-        accepted.trim().parse() == Ok(hash),
-        "this key has accepted the successor {}, and never accepts another: the chains could fork",
-        accepted.trim()
+        !note_of_leaving(&config.keys, own).try_exists()?,
+        "this key has left the epoch of that genesis for a successor. Run `lattice migrate join` to \
+         its end, and start the validator with the configuration that it writes (see docs/upgrading.md)"
     );
-    // The run that wrote it may have been killed before its sync.
-    files::sync(files::folder_of(note)).with_context(unusable)
+    let mut earlier = own.genesis().follows.iter().map(|it| it.predecessor);
+    ensure!(
+        !earlier.any(|genesis| crate::data::belongs_to(&config.data, genesis, key)),
+        "{} is from the last epoch; run the new validator with the configuration that `lattice change \
+         join` or `lattice migrate join` wrote (see docs/changing-validators.md or docs/upgrading.md)",
+        config.data.display()
+    );
+    Ok(())
 }

@@ -4,8 +4,9 @@
 //! counts in another epoch, even where the keys are the same.
 
 use crate::{
-    Awaited, Digest, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS, Opening, Proposal,
-    ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format, link::difference,
+    Awaited, Digest, FinalityCertificate, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS,
+    Opening, Proposal, ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format,
+    link::difference,
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -34,6 +35,10 @@ pub struct Succession {
     /// The awaited chains with their modules. The opening has their hash, so a client needs none.
     #[serde(default, skip_serializing_if = "Bytes::is_empty", with = "hex_blob")]
     pub records: Bytes,
+    /// The closing that a stopped predecessor's keys have signed (R23). Founders may hold different
+    /// quorums' signatures, so the genesis hash leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revival: Option<FinalityCertificate>,
 }
 
 /// How an epoch's validators relate to those before them.
@@ -57,6 +62,7 @@ impl Succession {
             seats: Some(Seats { predecessor_keys: genesis.keys(), was }),
             opening: Opening::default(),
             records: Bytes::new(),
+            revival: None,
         }
     }
 

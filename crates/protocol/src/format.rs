@@ -20,10 +20,8 @@ pub const CEREMONY: Format = Format::new("ceremony", 2);
 pub const PLAN: Format = Format::new("plan", GENESIS.version);
 /// The handshake, and every message between validators.
 pub const MESH: Format = Format::new("peer protocol", 4);
-pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 3);
+pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 4);
 pub const GATEWAY_ARCHIVE: Format = Format::new("gateway's archive", 1);
-/// Only the carry-over reads it.
-pub const FIRST_GATEWAY_DISK: Format = Format::new("gateway's data directory", 2);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
 pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
 pub const SNAPSHOT: Format = Format::new("snapshot", 3);

@@ -48,6 +48,7 @@ pub mod probe;
 mod proof;
 mod readers;
 mod reservation;
+mod revival;
 mod run_time;
 mod saved;
 mod signed;

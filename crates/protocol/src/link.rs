@@ -112,7 +112,7 @@ pub(crate) struct Lineage {
     /// From the first genesis on. The last leads here, and is kept without its closing.
     links: Vec<Link>,
     /// An epoch begins before its predecessor closes, so no genesis can hold this.
-    closing: OnceLock<Closing>,
+    pub closing: OnceLock<Closing>,
     is_carried: bool,
     pub version_since: Option<u32>,
     predecessor_apis: Vec<String>,

@@ -10,7 +10,9 @@ use utoipa::ToSchema;
 pub const MAX_CPU_MS: u32 = 4000;
 
 /// What every validator has at least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Machines {
     /// Reference cores that do nothing but check blocks.

@@ -43,7 +43,13 @@ impl ValidatorSet {
     fn with_hash(hash: Digest, genesis: Genesis) -> Result<Arc<Self>, GenesisError> {
         genesis.check_shape()?;
         let lineage = Lineage::of(&genesis);
-        Self::assemble(genesis, hash, lineage)
+        let set = Self::assemble(genesis, hash, lineage)?;
+        let unsigned = |_| GenesisError::Successor("be the one that its revival's closing names");
+        set.revival()
+            .iter()
+            .try_for_each(|it| set.learn_closing(&it.closing()))
+            .map_err(unsigned)?;
+        Ok(set)
     }
 
     pub(crate) fn assemble(

@@ -156,6 +156,7 @@ impl Net {
             predecessor,
             version_since: Some(first.version_since_after()),
             predecessor_apis,
+            revival: None,
             seats: None,
             opening,
             records: Default::default(),

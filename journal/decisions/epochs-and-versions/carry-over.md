@@ -1,5 +1,7 @@
 # The first release's network is sealed, and a successor starts from its snapshot
 
+[Revivals](revivals.md) have replaced this.
+
 ## The problem
 
 The genesis went to version 2, and nearly every format is going to change. A network of d7b9d78 could not be run any more, and its chains, tips, rules and

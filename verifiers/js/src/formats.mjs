@@ -201,6 +201,7 @@ const follows = struct({
   seats,
   opening,
   records: omitted(blob, ""),
+  revival: option(seal),
 });
 
 export const genesis = struct({

@@ -30,6 +30,7 @@ mod fetch;
 mod gateway;
 mod init;
 mod keygen;
+mod migrate;
 mod relocate;
 mod status;
 mod submit;
@@ -60,4 +61,5 @@ commands! {
     Doctor => doctor,
     Change => change,
     Move => relocate,
+    Migrate => migrate,
 }

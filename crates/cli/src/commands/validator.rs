@@ -11,5 +11,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
+    lattice_migrate::Home::expect_at(&args.config)?;
     lattice_node::run(Config::load(&args.config)?, Box::new(()))
 }

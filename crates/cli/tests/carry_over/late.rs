@@ -1,16 +1,10 @@
-//! A carry-over of a network that keeps everything only for seconds.
+//! A migration of a network that keeps everything only for seconds.
 
-use crate::{
-    NEW, OLD, REGISTRAR, SNAPSHOTS,
-    common::eventually,
-    history::{register, start_network},
-    site::Site,
-    start_successor, use_free_ports, verify,
-};
+use crate::{NEW, OLD, common::eventually, migrate, register, site::Site, start_network, verify};
 
 #[test]
 #[ignore = "long"]
-fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_old_validators_may_leave() {
+fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_an_operator_may_be_absent() {
     let site = &Site::new();
     let old = start_network(site, "--validators 4 --retention-ms 10000", &[(3, "false-dispute")]);
     register(site);
@@ -24,18 +18,14 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_old_validators_may_lea
     eventually("the proof has expired", || {
         (site.answer(&format!("{api}/v1/chains/busy/final/1")).0 == 410).then_some(())
     });
-    site.run(&format!("new change seal {REGISTRAR} change"));
-    use_free_ports(site);
-    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
     // One operator never comes.
-    let _validators = start_successor(site, 3);
-    drop(old);
+    let _validators = migrate(site, old, 3);
 
     let (_gateway, url) = site.gateway("new", NEW);
     let id = site.post(&url, "wait=final", "the second");
     assert_eq!(verify(site, &format!("{url}/v1/chains/busy/final/2?wait_ms=25000")), id);
     assert_eq!(site.answer(&format!("{url}/v1/chains/busy/final/1")).0, 410);
-    let api = &site.apis("change/genesis.json")[0];
+    let api = &site.apis("old/genesis.json")[0];
     site.write("offences.json", site.json(&format!("{api}/v1/offences")));
     assert!(
         site.run(&format!("new verify {NEW} --offences offences.json")).contains("validator 3")
@@ -47,7 +37,7 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_old_validators_may_lea
 #[ignore = "long"]
 fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
     let site = &Site::new();
-    let _old = start_network(site, "--validators 4 --retention-ms 10000", &[]);
+    let old = start_network(site, "--validators 4 --retention-ms 10000", &[]);
     register(site);
     let (api, chains) = (&site.apis("old/genesis.json")[0], ["busy", "idle"]);
     for chain in chains {
@@ -56,13 +46,8 @@ fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
     eventually("the proofs have expired", || {
         (site.answer(&format!("{api}/v1/chains/idle/final/1")).0 == 410).then_some(())
     });
-    site.run(&format!("new change seal {REGISTRAR} change"));
-    use_free_ports(site);
-    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
-    let _validators = start_successor(site, 4);
-    site.apis("change/genesis.json")
-        .iter()
-        .for_each(|it| drop(site.answer(&format!("{it}/readyz"))));
+    let _validators = migrate(site, old, 4);
+    site.apis("old/genesis.json").iter().for_each(|it| drop(site.answer(&format!("{it}/readyz"))));
     let rules = format!("{}/chains/postman/postman.wat", crate::site::ROOT);
     std::fs::copy(rules, site.path("postman.wat")).unwrap();
     for chain in chains {

@@ -1,10 +1,9 @@
 //! A payments chain and encrypted keys, from files that the first release wrote.
 
 use crate::{
-    NEW, OLD, REGISTRAR, SNAPSHOTS,
-    history::start_network,
+    NEW, OLD, migrate,
     site::{ROOT, Site},
-    start_successor, use_free_ports,
+    start_network,
 };
 use lattice_payments::{Gateway, Store, wallet};
 use lattice_protocol::{Seed, SigningKey};
@@ -39,15 +38,12 @@ fn a_teams_ledger_and_keys_of_the_first_release_open() {
 #[ignore = "long"]
 fn a_payments_chain_goes_on_under_its_old_rules_with_its_old_ledger() {
     let site = &with_old_files();
-    let _old = start_network(site, "--validators 4", &[]);
+    let old = start_network(site, "--validators 4", &[]);
     let (key, head) = (site.run("old keygen team.key"), fs::read_to_string(site.path("head")));
     let terms = format!("--producer {key} --first-head {}", head.unwrap());
     site.run(&format!("old chain register {OLD} --key old/registrar.key busy rules.wasm {terms}"));
     site.run(&format!("old submit {OLD} --key team.key busy block"));
-    site.run(&format!("new change seal {REGISTRAR} change"));
-    use_free_ports(site);
-    site.run(&format!("new change sign {REGISTRAR} change {SNAPSHOTS}"));
-    let _new = start_successor(site, 4);
+    let _new = migrate(site, old, 4);
     let (_gateway, url) = site.gateway("new", NEW);
     site.answer(&format!("{url}/readyz"));
 

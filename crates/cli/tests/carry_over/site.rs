@@ -106,20 +106,6 @@ impl Site {
         assert!(said.contains(why), "{line}: {said}");
     }
 
-    /// Kills the command ever later, until it ends by itself. Gives whether that run succeeded.
-    pub fn run_crashing(&self, line: &str) -> bool {
-        let mut life = Duration::from_millis(2);
-        loop {
-            let mut running = self.start("crashes", line);
-            std::thread::sleep(life);
-            running.0.kill().unwrap();
-            if let Some(code) = running.0.wait().unwrap().code() {
-                return code == 0;
-            }
-            life = life.mul_f64(if life.as_millis() < 300 { 1.1 } else { 1.6 });
-        }
-    }
-
     pub fn get(&self, url: &str) -> Option<(u16, String)> {
         let response = self.http.get(url).send().ok()?;
         Some((response.status().as_u16(), response.text().ok()?))

@@ -16,8 +16,10 @@ mod check;
 mod fill;
 mod mend;
 mod reads;
+mod writer;
 
 pub(crate) use reads::or_network;
+pub use writer::ArchiveWriter;
 
 use crate::{
     disk::{DiskError, at, claim},

@@ -208,8 +208,8 @@ fn a_directory_of_another_version_is_refused_as_such() {
     assert!(error.to_string().contains("format version 200"), "{error}");
     // Bug 400. The first release's, of a genesis that this one follows.
     fs::write(root.path().join("owner"), "2 genesis chain\n").unwrap();
-    let error = claim(root.path(), "3 genesis chain\n").unwrap_err();
-    assert!(error.to_string().contains("lattice change gateway"), "{error}");
+    let error = claim(root.path(), "4 genesis chain\n").unwrap_err();
+    assert!(error.to_string().contains("lattice migrate gateway"), "{error}");
 }
 
 /// Bug 195.

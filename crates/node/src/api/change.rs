@@ -187,8 +187,8 @@ pub async fn earlier(
             && state.arrived_tips().is_none_or(|all| !all.contains_key(&name))
             && own.opening().is_none_or(|it| it.chain(&name).is_none())
     });
-    let serving =
-        own.genesis().follows.as_ref().filter(|_| !is_new && !api.predecessor.has_retired());
+    let serves = api.predecessor.client.is_some() && !api.predecessor.has_retired();
+    let serving = own.genesis().follows.as_ref().filter(|_| !is_new && serves);
     Json(serving.map(|follows| Proposal::hash_of(&follows.predecessor_apis)))
 }
 

@@ -276,6 +276,10 @@ impl Keeper {
         match self.old.as_ref().filter(|_| tip.is_inherited) {
             // It stays until a quorum here has its copies, so it is asked also when it is overdue.
             Some(old) => Self::of_last_epoch(old, root, tip).await,
+            None if tip.is_inherited => {
+                let absent = Code::NoRecord.because("it is from a revived epoch");
+                Self::in_bundle(root, if_there(api.predecessor.bundle(tip.id, absent).await)).await
+            }
             None => {
                 let bundle = api
                     .validator

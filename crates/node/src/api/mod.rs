@@ -9,6 +9,7 @@ mod change;
 mod courier;
 mod discharge;
 mod doors;
+mod estate;
 mod explorer;
 mod halt;
 mod hand_in;
@@ -135,6 +136,7 @@ struct Api {
         change::barred,
         change::earlier,
         change::inherited,
+        estate::record,
         discharge::waiver,
         discharge::discharge,
         change::locations,
@@ -151,10 +153,11 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let peers = lattice_client::Client::new(validator_set.clone());
     let old = peers.predecessor();
+    let earlier = (old.clone(), estate::Estate::new(&validator_set, data.as_deref()));
     let api = Arc::new(Api {
         depots: untaken::Depots::new(data.as_deref(), room.unwrap_or(0), &validator_set),
         trials: trials::Trials::new(validator_set.thresholds().size()),
-        predecessor: predecessor::Predecessor::new(validator_set, old.clone(), move || own.state()),
+        predecessor: predecessor::Predecessor::new(validator_set, earlier, move || own.state()),
         validator,
         data: data.clone(),
         metrics,
@@ -182,6 +185,11 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         tokio::spawn(restored::mark(Arc::downgrade(&api), data));
     }
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
+    if api.predecessor.estate.is_some() {
+        let (api, peers) = (Arc::downgrade(&api), peers.clone());
+        tokio::spawn(estate::run(api.clone(), data.clone()));
+        tokio::spawn(heirlooms::run(api, peers.clone(), peers, data.clone()));
+    }
     if let Some(old) = api.validator.validator_set().seats().and(old) {
         // Strangers' reads must not make these wait their turn.
         let (api, old) = (Arc::downgrade(&api), old.apart());
@@ -227,6 +235,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/change/barred", get(change::barred))
         .route("/v1/change/earlier", get(change::earlier))
         .route("/v1/change/inherited", get(change::inherited))
+        .route("/v1/change/estate/{key}", get(estate::record))
         .route("/v1/change/waiver", get(discharge::waiver))
         .route("/v1/change/discharge", post(discharge::discharge))
         .route("/v1/change/locations", get(change::locations))

@@ -4,10 +4,17 @@
 //! this epoch has no record, the old validators are asked, and their answers are verified as a client
 //! would. Their silence means "try again" until all that they kept has had its life.
 
-use super::heirlooms::{Heirlooms, idle_tips};
+use super::{
+    estate::Estate,
+    heirlooms::{Heirlooms, idle_tips},
+};
 use bytes::Bytes;
 use lattice_client::{Client, Error, past};
-use lattice_http::{Code, Problem, server::Permits, wire::BlockStatus};
+use lattice_http::{
+    Code, Problem,
+    server::Permits,
+    wire::{BlockStatus, Stage},
+};
 use lattice_protocol::{BlockId, ChainName, Proof, Tip, ValidatorSet};
 use lattice_relay::State;
 use std::{sync::Arc, time::Duration};
@@ -19,8 +26,9 @@ const BUNDLE_TIME: Duration = Duration::from_secs(30);
 
 pub struct Predecessor {
     validator_set: Arc<ValidatorSet>,
-    /// A first epoch has none.
+    /// A first epoch has none, and a revival has the estate instead.
     pub client: Option<Client>,
+    pub estate: Option<Estate>,
     state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
     pub heirlooms: Heirlooms,
     questions: Permits,
@@ -72,11 +80,12 @@ async fn glance(old: &Client, id: BlockId) -> Result<Proof, Error> {
 impl Predecessor {
     pub fn new(
         validator_set: Arc<ValidatorSet>,
-        client: Option<Client>,
+        (client, estate): (Option<Client>, Option<Estate>),
         state: impl Fn() -> Arc<State> + Send + Sync + 'static,
     ) -> Self {
         Self {
             client,
+            estate,
             validator_set,
             state: Box::new(state),
             heirlooms: Heirlooms::default(),
@@ -90,6 +99,16 @@ impl Predecessor {
             return Ok(BlockStatus::ruled(&proof));
         }
         self.unless_sought(|_, tip| tip.id == id)?;
+        if let Some(estate) = self.estate_for(&own) {
+            let proof = self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?;
+            return match (proof, estate.header(id).await) {
+                (Some(proof), _) => Ok(BlockStatus::ruled(&proof)),
+                (None, Some(header)) => {
+                    past::inherited(own, BlockStatus::new(&header, Stage::Received))
+                }
+                (None, None) => Err(own),
+            };
+        }
         if Reach::now() == Reach::Glance {
             return Ok(BlockStatus::ruled(&self.ruling(id, own).await?));
         }
@@ -102,6 +121,9 @@ impl Predecessor {
             return Ok(proof);
         }
         self.unless_sought(|_, tip| tip.id == id)?;
+        if let Some(estate) = self.estate_for(&own) {
+            return self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?.ok_or(own);
+        }
         match Reach::now() {
             Reach::Glance => self.ask(own, |old| glance(old, id)).await,
             _ => self.ask(own, |old| old.ruling(id)).await,
@@ -128,11 +150,31 @@ impl Predecessor {
         {
             return Err(own);
         }
+        if let Some(estate) = self.estate_for(&own) {
+            return self.within(estate.final_block(name, number)).await?.ok_or(own);
+        }
         self.ask(own, |old| old.final_block(name, number)).await
     }
 
     pub async fn bundle(&self, id: BlockId, own: Problem) -> Result<Bytes, Problem> {
+        if let Some(estate) = self.estate_for(&own) {
+            return self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await??.ok_or(own);
+        }
         self.ask_within((&self.bundles, BUNDLE_TIME), own, |old| old.bundle(id)).await
+    }
+
+    /// No client can ask a revived epoch itself, so this one answers for it even if it is asked alone.
+    fn estate_for(&self, own: &Problem) -> Option<&Estate> {
+        let is_open = past::is_absent(own.code) && Reach::now() != Reach::Copy;
+        self.estate.as_ref().filter(|_| is_open && !self.has_retired())
+    }
+
+    async fn within<T>(
+        &self,
+        read: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let answer = self.questions.take(1)?.hold(timeout(ANSWER_TIME, Box::pin(read))).await?;
+        answer.map_err(|late| Code::Unavailable.because(late))?
     }
 
     /// Whether all that the old validators kept has had its life.

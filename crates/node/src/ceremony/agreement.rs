@@ -9,13 +9,16 @@
 //! A cheater can show its votes to some founders and then delete them. So each founder posts its
 //! own copy of every certificate before it acts on it, and what one honest founder knows, all learn.
 
-use super::{Body, ChoiceId, Letter, Plan, Round, Vote, votes::Votes};
+use super::{Body, ChoiceId, Letter, Roll, Round, Vote, votes::Votes};
 use lattice_protocol::{Digest, Signers, ValidatorIndex};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// What a founder knows beside the letters.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Findings {
+pub struct Findings {
     /// A choice that it has posted, since it [must offer one](Agreement::must_offer).
     pub offered: Option<ChoiceId>,
     /// A choice that it [had to check](Agreement::to_check), and whose chunk it has posted.
@@ -27,11 +30,11 @@ pub(super) struct Findings {
 }
 
 /// One founder's side. Only letters change it, its own too, so a restart just hears them again.
-pub(super) struct Agreement<'a> {
+pub struct Agreement<'a> {
     me: ValidatorIndex,
     /// In turn. Founders pick their own keys, so the plan's order could put all cheaters first.
     leaders: Vec<ValidatorIndex>,
-    pub votes: Votes<'a>,
+    pub(super) votes: Votes<'a>,
     /// Each founder's latest. An honest one proposes again only when the earlier round is over.
     proposals: BTreeMap<ValidatorIndex, (Round, ChoiceId)>,
     present: Signers,
@@ -48,14 +51,32 @@ enum Ground {
     Fresh,
 }
 
+/// The round that a founder is waiting for, and since when.
+#[derive(Default)]
+pub struct Timer(Option<(Round, Duration)>);
+
+impl Timer {
+    /// The present round, once that has been waited for long enough.
+    pub fn overdue(&mut self, agreement: &Agreement, now: Duration) -> Option<Round> {
+        let round = agreement.round();
+        self.0.take_if(|(timed, _)| *timed != round);
+        let (_, since) = *self.0.get_or_insert((round, now));
+        // Checking a choice takes time by the square of the founders' number. Each round gets longer,
+        // so that one is long enough on any machines.
+        let size = agreement.leaders.len() as u64;
+        let patience = Duration::from_millis(3_000 + size * size) * (round + 1);
+        (now >= since + patience || !agreement.leader_is_present()).then_some(round)
+    }
+}
+
 impl<'a> Agreement<'a> {
-    pub fn new(plan: &'a Plan, me: ValidatorIndex) -> Self {
-        let mut leaders: Vec<_> = plan.thresholds().indices().collect();
-        leaders.sort_by_cached_key(|one| Digest::of("leader", &(plan.fingerprint(), one)));
+    pub fn new(roll: &'a dyn Roll, me: ValidatorIndex) -> Self {
+        let mut leaders: Vec<_> = roll.thresholds().indices().collect();
+        leaders.sort_by_cached_key(|one| Digest::of("leader", &(roll.fingerprint(), one)));
         Self {
             me,
             leaders,
-            votes: Votes::new(plan),
+            votes: Votes::new(roll),
             proposals: BTreeMap::new(),
             present: Signers::default(),
             cast: BTreeSet::new(),
@@ -77,6 +98,11 @@ impl<'a> Agreement<'a> {
             Body::Certificate(vote, _) if letter.author == self.me => _ = self.copied.insert(vote),
             _ => {}
         }
+    }
+
+    /// The choice that has won.
+    pub fn decided(&self) -> Option<ChoiceId> {
+        self.votes.decided()
     }
 
     /// The first round that is not over.

@@ -2,7 +2,7 @@
 
 use super::{
     ChoiceId, Error, Folder, Founder, Letter, Outcome, Plan, Round, Tally, Vote,
-    agreement::{Agreement, Findings},
+    agreement::{Agreement, Findings, Timer},
     choice,
 };
 use lattice_protocol::{Digest, Seed, ValidatorIndex, ValidatorKeys};
@@ -19,8 +19,7 @@ pub(super) struct Attendee<'a> {
     pub agreement: Agreement<'a>,
     /// What it would offer as a leader. Until it has that, it expects nothing of other leaders.
     own_choice: Option<Vec<u8>>,
-    /// The round that it is waiting for, and since when.
-    timer: Option<(Round, Duration)>,
+    timer: Timer,
     /// The last choice that it checked, and what that gives if it is sound.
     checked: Option<(ChoiceId, Option<Outcome>)>,
 }
@@ -43,7 +42,7 @@ impl<'a> Attendee<'a> {
             tally: Tally::new(plan),
             agreement: Agreement::new(plan, me),
             own_choice: None,
-            timer: None,
+            timer: Timer::default(),
             checked: None,
         };
         for (name, chunk) in this.notebook.named(choice::CHUNK)? {
@@ -105,14 +104,7 @@ impl<'a> Attendee<'a> {
 
     fn overdue(&mut self, now: Duration) -> Option<Round> {
         self.own_choice.as_ref()?;
-        let round = self.agreement.round();
-        self.timer.take_if(|(timed, _)| *timed != round);
-        let (_, since) = *self.timer.get_or_insert((round, now));
-        // Checking a choice takes time by the square of the founders' number. Each round gets longer,
-        // so that one is long enough on any machines.
-        let size = self.plan.thresholds().size() as u64;
-        let patience = Duration::from_millis(3_000 + size * size) * (round + 1);
-        (now >= since + patience || !self.agreement.leader_is_present()).then_some(round)
+        self.timer.overdue(&self.agreement, now)
     }
 
     /// Does the work that the agreement is waiting for.

@@ -4,14 +4,14 @@
 //! 23 GB at 600 founders. So each posts one chunk of an erasure code before it votes, and the honest
 //! voters of any quorum have posted enough to rebuild it.
 
-use super::{Folder, Plan};
+use super::{Folder, Roll};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_erasure::Code;
 use lattice_protocol::{Digest, ValidatorIndex, decode, encode};
 use std::{collections::BTreeMap, io};
 
 /// How the names of chunks' files begin.
-pub(super) const CHUNK: &str = "chunk-";
+pub const CHUNK: &str = "chunk-";
 
 /// Names a choice, and proves its chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -20,45 +20,45 @@ pub struct ChoiceId {
     pub(super) len: u32,
 }
 
-fn code(plan: &Plan) -> Code {
-    Code::new(plan.thresholds().size(), plan.thresholds().data_chunks())
+fn code(roll: &dyn Roll) -> Code {
+    Code::new(roll.thresholds().size(), roll.thresholds().data_chunks())
 }
 
 impl ChoiceId {
-    fn of(plan: &Plan, choice: &[u8]) -> Self {
-        Self { root: Digest(code(plan).root(choice)), len: choice.len() as u32 }
+    fn of(roll: &dyn Roll, choice: &[u8]) -> Self {
+        Self { root: Digest(code(roll).root(choice)), len: choice.len() as u32 }
     }
 
     /// Posts `choice` whole.
-    pub fn offer(plan: &Plan, folder: &Folder, choice: &[u8]) -> io::Result<Self> {
-        let id = Self::of(plan, choice);
+    pub fn offer(roll: &dyn Roll, folder: &Folder, choice: &[u8]) -> io::Result<Self> {
+        let id = Self::of(roll, choice);
         folder.add(&id.whole_name(), choice)?;
         Ok(id)
     }
 
     /// The name and the bytes of the chunk of `choice` that `founder` posts.
-    pub(super) fn chunk(
+    pub fn chunk(
         self,
-        plan: &Plan,
+        roll: &dyn Roll,
         choice: &[u8],
         founder: ValidatorIndex,
     ) -> (String, Vec<u8>) {
-        (self.chunk_name(), encode(&code(plan).encode(choice).chunk(founder.into())))
+        (self.chunk_name(), encode(&code(roll).encode(choice).chunk(founder.into())))
     }
 
     /// The choice, if somebody has posted it whole.
-    pub fn whole(self, plan: &Plan, folder: &Folder) -> io::Result<Option<Vec<u8>>> {
+    pub fn whole(self, roll: &dyn Roll, folder: &Folder) -> io::Result<Option<Vec<u8>>> {
         let fits = |bytes: &Vec<u8>| bytes.len() == self.len as usize;
         let mut files = folder.named(&self.whole_name())?.map(|(_, bytes)| bytes);
-        Ok(files.find(|bytes| fits(bytes) && Self::of(plan, bytes) == self))
+        Ok(files.find(|bytes| fits(bytes) && Self::of(roll, bytes) == self))
     }
 
     /// The choice, whole or from its chunks. A quorum must have vouched for its length.
-    pub(super) fn fetch(self, plan: &Plan, folder: &Folder) -> io::Result<Option<Vec<u8>>> {
-        if let Some(choice) = self.whole(plan, folder)? {
+    pub fn fetch(self, roll: &dyn Roll, folder: &Folder) -> io::Result<Option<Vec<u8>>> {
+        if let Some(choice) = self.whole(roll, folder)? {
             return Ok(Some(choice));
         }
-        let (code, root, len) = (code(plan), &self.root.0, self.len as usize);
+        let (code, root, len) = (code(roll), &self.root.0, self.len as usize);
         let files = folder.named(&self.chunk_name())?;
         let proven =
             files.filter_map(|(_, bytes)| code.prove(root, len, decode(&bytes).ok()?).ok());

@@ -163,6 +163,7 @@ impl Following {
             predecessor,
             version_since,
             predecessor_apis,
+            revival: None,
             seats,
             opening,
             records,

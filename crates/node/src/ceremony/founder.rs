@@ -76,7 +76,11 @@ impl<'a> Founder<'a> {
             }
             Body::Acks(acks) => _ = self.count_ack(letter.author, acks),
             Body::Log(_) => drop(self.dealer.take_if(|_| own)),
-            Body::Proposal(..) | Body::Vote(_) | Body::Certificate(..) => {}
+            Body::Proposal(..)
+            | Body::Vote(_)
+            | Body::Certificate(..)
+            | Body::Report(_)
+            | Body::Closing(..) => {}
         }
         false
     }

@@ -1,9 +1,11 @@
 //! What founders say to each other. Byte strings are in commonware's encoding.
 
-use super::{ChoiceId, Plan, Round, Vote, card};
+use super::{ChoiceId, Plan, Roll, Round, Vote, card};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
-use lattice_protocol::{Digest, Seed, Signature, ValidatorIndex, decode, encode};
+use lattice_protocol::{
+    BlsSignature, Digest, Seed, Signature, Signers, ValidatorIndex, decode, encode,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
@@ -23,6 +25,10 @@ pub enum Body {
     Vote(Vote),
     /// The signatures of a quorum's letters with this vote.
     Certificate(Vote, Vec<(ValidatorIndex, Signature)>),
+    /// In a revival: the author has stopped, and has handed in what it knows.
+    Report(Vec<u8>),
+    /// In a revival: the sum of these validators' signatures on the closing header with this digest.
+    Closing(Digest, Signers, BlsSignature),
 }
 
 /// A body that a founder of the plan has signed.
@@ -35,32 +41,36 @@ pub struct Letter {
 
 impl Letter {
     /// Others will ignore it unless `seed` is `author`'s.
-    pub fn new(plan: &Plan, seed: &Seed, author: ValidatorIndex, body: Body) -> Self {
+    pub fn new(plan: &dyn Roll, seed: &Seed, author: ValidatorIndex, body: Body) -> Self {
         Self { signature: card::sign(seed, &message(plan, author, &body)), author, body }
+    }
+
+    pub fn author(&self) -> ValidatorIndex {
+        self.author
     }
 
     pub fn body(&self) -> &Body {
         &self.body
     }
 
-    pub(super) fn verified(plan: &Plan, bytes: &[u8]) -> Option<Self> {
+    pub(super) fn verified(plan: &dyn Roll, bytes: &[u8]) -> Option<Self> {
         let (author, body, signature): (ValidatorIndex, Body, Signature) = decode(bytes).ok()?;
         Self::checked(plan, author, body, signature)
     }
 
     pub(super) fn checked(
-        plan: &Plan,
+        plan: &dyn Roll,
         author: ValidatorIndex,
         body: Body,
         signature: Signature,
     ) -> Option<Self> {
-        let key = &plan.cards().get(usize::from(author))?.identity;
+        let key = &plan.identity(author)?;
         let holds = card::verify(key, &message(plan, author, &body), &signature);
         holds.then_some(Self { author, body, signature })
     }
 }
 
-fn message(plan: &Plan, author: ValidatorIndex, body: &Body) -> Digest {
+fn message(plan: &dyn Roll, author: ValidatorIndex, body: &Body) -> Digest {
     Digest::of("letter", &(plan.fingerprint(), author, body))
 }
 

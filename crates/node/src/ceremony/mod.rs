@@ -26,16 +26,19 @@ mod plan;
 mod possession;
 #[cfg(test)]
 mod rogue_tests;
+mod roll;
 mod votes;
 
+pub use agreement::{Agreement, Findings, Timer};
 pub use card::Card;
-pub use choice::ChoiceId;
+pub use choice::{CHUNK, ChoiceId};
 pub use folder::Folder;
 pub use following::{Following, MOST_URL_BYTES};
 pub use founder::Founder;
 pub use letter::{Body, Letter};
 pub use outcome::{Outcome, Tally};
 pub use plan::Plan;
+pub use roll::Roll;
 pub use votes::{Round, Vote};
 
 use attendee::Attendee;

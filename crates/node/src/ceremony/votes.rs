@@ -1,6 +1,6 @@
 //! The founders' votes, and which of them a quorum has cast.
 
-use super::{Body, ChoiceId, Letter, Plan};
+use super::{Body, ChoiceId, Letter, Roll};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Digest, Signature, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,14 +21,14 @@ pub enum Vote {
 
 /// Every vote that has been seen. A cheater's count for each thing that it voted for.
 pub(super) struct Votes<'a> {
-    plan: &'a Plan,
+    roll: &'a dyn Roll,
     signatures: BTreeMap<Vote, BTreeMap<ValidatorIndex, Signature>>,
     certified: BTreeSet<Vote>,
 }
 
 impl<'a> Votes<'a> {
-    pub fn new(plan: &'a Plan) -> Self {
-        Self { plan, signatures: BTreeMap::new(), certified: BTreeSet::new() }
+    pub fn new(roll: &'a dyn Roll) -> Self {
+        Self { roll, signatures: BTreeMap::new(), certified: BTreeSet::new() }
     }
 
     pub fn hear(&mut self, letter: &Letter) {
@@ -46,7 +46,7 @@ impl<'a> Votes<'a> {
             if known || self.is_certified(vote) {
                 continue;
             }
-            match Letter::checked(self.plan, voter, Body::Vote(vote), signature) {
+            match Letter::checked(self.roll, voter, Body::Vote(vote), signature) {
                 Some(_) => self.add(vote, voter, signature),
                 None => return,
             }
@@ -55,7 +55,7 @@ impl<'a> Votes<'a> {
 
     fn add(&mut self, vote: Vote, voter: ValidatorIndex, signature: Signature) {
         self.signatures.entry(vote).or_default().insert(voter, signature);
-        if self.count(vote) >= self.plan.thresholds().quorum() {
+        if self.count(vote) >= self.roll.thresholds().quorum() {
             self.certified.insert(vote);
         }
     }
@@ -76,7 +76,7 @@ impl<'a> Votes<'a> {
     /// The proof of one of [`Self::certified`].
     pub fn certificate(&self, vote: Vote) -> Body {
         let signatures = self.signatures[&vote].iter().map(|(voter, sign)| (*voter, *sign));
-        Body::Certificate(vote, signatures.take(self.plan.thresholds().quorum()).collect())
+        Body::Certificate(vote, signatures.take(self.roll.thresholds().quorum()).collect())
     }
 
     pub fn notarized(&self, round: Round) -> Option<ChoiceId> {

@@ -4,6 +4,7 @@ mod edits;
 mod lines;
 mod networks;
 mod retired;
+mod revivals;
 mod signed;
 
 use crate as protocol;
@@ -147,6 +148,7 @@ fn the_vectors_of_proofs_are_unchanged() {
     let mut vectors = Vectors::default();
     signed::add(&mut vectors);
     lines::add(&mut vectors);
+    revivals::add(&mut vectors);
     edits::add(&mut vectors);
     vectors.files.insert("cases.json".into(), format!("[\n{}\n]\n", vectors.cases.join(",\n")));
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/proofs");

@@ -1,6 +1,6 @@
 //! R14: a quorum's endorsements adopt a successor, which lapses unless it works in time.
 
-use super::{Phase, record, scaled_ms};
+use super::{Phase, scaled_ms};
 use crate::{
     Event, Rejection, State,
     draft::Draft,
@@ -88,15 +88,8 @@ impl State {
         validator_set: &ValidatorSet,
         (proposal, absences): (Proposal, u16),
     ) -> Adoption {
-        let records = record::freeze(self);
-        let awaited = Awaited {
-            records: Awaited::hash_of(&records),
-            disabled: self.disabled.clone(),
-            absences,
-            randomness: self.groups.newest_randomness(),
-            retention_ms: validator_set.params().retention_ms,
-            links: validator_set.links_with(self.closing()),
-        };
+        let (awaited, records) = self.bequest(validator_set);
+        let awaited = Awaited { absences, ..awaited };
         let (height, time_ms, awaited) = (self.height(), self.time_ms, Some(awaited));
         let opening = Opening { height, time_ms, awaited, ..Opening::default() };
         Adoption {

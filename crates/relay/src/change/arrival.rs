@@ -5,7 +5,7 @@
 
 use super::{Stopwatch, record, scaled_ms};
 use crate::{
-    Event, Registered, Rejection, State,
+    Chain, Event, Registered, Rejection, State,
     draft::Draft,
     modules::Chains,
     shared::{Commit, Shared, commit_whole, write},
@@ -180,12 +180,13 @@ impl State {
     }
 
     /// A settled epoch takes none, so retired keys can disable nobody.
-    pub(super) fn vet_arrival(&self, Arrival { leaves, .. }: &Arrival) -> Result<(), Rejection> {
+    pub(super) fn vet_arrival(&self, arrival: &Arrival) -> Result<(), Rejection> {
+        let leaves = &arrival.leaves;
         let progress = self.progress().filter(|it| it.settled.is_none());
         let progress = progress.ok_or(Rejection::Obsolete)?;
         if !leaves.is_sorted_by(|one, next| one.chain < next.chain) {
             Err(Rejection::OutOfRange("the order of an arrival's chains"))
-        } else if !progress.is_ready {
+        } else if !progress.is_ready && !arrival.is_revival() {
             Err(Rejection::Awaits("this epoch to be ready"))
         } else if progress.closing.is_some() && !leaves.iter().any(|it| self.is_away(&it.chain)) {
             Err(Rejection::Duplicate)
@@ -220,7 +221,12 @@ impl Draft<'_> {
         let chains: Option<Vec<_>> = new
             .map(|(leaf, awaited)| record::arrived(self.validator_set, &leaf.record, awaited))
             .collect();
-        let chains = chains.ok_or(Rejection::OutOfRange("an arriving chain's record"))?;
+        let mut chains = chains.ok_or(Rejection::OutOfRange("an arriving chain's record"))?;
+        // R23. The predecessor had stopped, so the opening has every chain as it was left.
+        if arrival.is_revival() {
+            chains = away.values().map(|chain| Chain::clone(chain)).collect();
+            progress.edit().is_ready = true;
+        }
 
         self.arrivals += 1;
         // The predecessor's time may be ahead of the clocks, and no mailbox's may fall.

@@ -9,6 +9,7 @@ mod closing;
 mod locations;
 mod old_record;
 mod record;
+mod revival;
 #[cfg(feature = "testing")]
 mod testing;
 

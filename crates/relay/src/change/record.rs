@@ -17,6 +17,8 @@ impl Chain {
         (next.included, next.finalized) = (self.finalized, self.finalized);
         (next.sequence, next.registrar_sequence) = (self.sequence, self.registrar_sequence);
         next.mailbox = self.mailbox;
+        // It bounds the queue that a gateway brings along.
+        next.shortest_interval_ms = self.shortest_interval_ms;
         next.suspended_after = self.suspended_after;
         next.largest_bundle_bytes = self.largest_bundle_bytes;
         next.schedule = self.schedule.clone();
@@ -68,8 +70,6 @@ pub(super) fn thaw(validator_set: &ValidatorSet, mut records: &[u8]) -> Result<C
 /// Modules and uploads cannot change after an adoption, so only the opening has them.
 pub(super) fn leaf(old: &Chain) -> Bytes {
     let mut chain = old.handed_over();
-    // It bounds the queue that a gateway brings along.
-    chain.shortest_interval_ms = old.shortest_interval_ms;
     chain.upload = None;
     encode(&chain).into()
 }

@@ -1,0 +1,42 @@
+//! Finding the successor of an epoch that has stopped for good. Its validators are gone, and those
+//! of the successor are at their addresses.
+
+use crate::{
+    Client, blocking,
+    epochs::{FORWARDERS, MOST_BYTES},
+    remote::{carry, read},
+};
+use futures::{StreamExt, stream};
+use lattice_protocol::{Genesis, ValidatorSet};
+use rand::seq::SliceRandom;
+use std::{future::ready, sync::Arc};
+
+impl Client {
+    /// A client of the epoch that has revived this one, if any validator shows it. Its genesis holds
+    /// the signatures of this epoch's quorum, so one validator's answer is enough.
+    pub async fn revived(&self) -> Option<Self> {
+        let known = self.at_known_locations();
+        let mut order = known.genesis().apis();
+        order.shuffle(&mut rand::rng());
+        let asked = stream::iter(order).map(|api| self.revived_at(api, known.clone()));
+        asked.buffer_unordered(FORWARDERS).filter_map(ready).next().await.map(Self::new)
+    }
+
+    async fn revived_at(&self, api: String, known: Arc<ValidatorSet>) -> Option<Arc<ValidatorSet>> {
+        let url = format!("{}/v1/change/genesis", api.trim_end_matches('/'));
+        let request = self.0.http.get(url).timeout(self.0.config.request_time);
+        let response = carry(&self.0.reads, request).await.ok()?;
+        self.is_own_network(&response).err()?;
+        let mut genesis: Genesis =
+            serde_json::from_slice(&read(response, MOST_BYTES).await.ok()?).ok()?;
+        // The hash leaves the URLs out, so only those that were known before count.
+        for member in &mut genesis.validators {
+            let before = known.member(known.index_of(&member.identity)?)?;
+            (member.address, member.api) = (before.address.clone(), before.api.clone());
+        }
+        blocking(move || {
+            ValidatorSet::new(genesis.without_records()).ok().filter(|it| it.has_revived(&known))
+        })
+        .await
+    }
+}

@@ -1,0 +1,183 @@
+//! All that is known of a stopped network. Each item proves itself, so anybody may hand it in.
+
+use crate::{certificate::Certificate, replay};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Proof, RelayHeader, ValidatorIndex, ValidatorSet, encode,
+};
+use lattice_relay::{Offence, ProvenOffence};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    Snapshot(Bytes),
+    /// A notarization or a finalization, in the engine's encoding.
+    Certificate(Bytes),
+    /// A relay block.
+    Block(Bytes),
+    /// That of a chain's newest final block.
+    Proof(Box<Proof>),
+    /// With the proof of its dispute's end.
+    Offence(Box<(Offence, Proof)>),
+}
+
+/// A relay block whose entries are those of its header.
+pub struct Block {
+    pub header: RelayHeader,
+    pub entries: Bytes,
+}
+
+impl Block {
+    pub fn read(bytes: &Bytes) -> Option<Self> {
+        let mut entries = &bytes[..];
+        let header = RelayHeader::deserialize(&mut entries).ok()?;
+        let hash = blake3::Hasher::new().update(&encode("entries")).update(entries).finalize();
+        (hash == header.entries.0).then(|| Self { header, entries: bytes.slice_ref(entries) })
+    }
+
+    fn item(&self) -> Item {
+        Item::Block([&encode(&self.header)[..], &self.entries].concat().into())
+    }
+}
+
+impl Item {
+    /// A block has the name by which its child and its certificate know it.
+    pub fn name(&self) -> Digest {
+        let block = if let Self::Block(bytes) = self { Block::read(bytes) } else { None };
+        block.map_or_else(|| Digest::of("evidence", self), |block| block.header.digest())
+    }
+}
+
+pub struct Evidence {
+    pub old: Arc<ValidatorSet>,
+    /// The newest.
+    pub snapshot: Option<(RelayHeader, Bytes)>,
+    /// Those after the snapshot, by view, and then with the finalization last.
+    pub certificates: BTreeMap<(u64, bool, Digest), Certificate>,
+    /// Those after the snapshot that a certificate or another of them names.
+    pub blocks: BTreeMap<Digest, Block>,
+    /// The highest of each chain in each epoch.
+    pub proofs: BTreeMap<(ChainName, Digest), Proof>,
+    /// All of this epoch that have been seen. They choose nothing, but show what a successor leaves out.
+    pub proven: BTreeMap<BlockId, Proof>,
+    pub offences: BTreeMap<(Digest, ValidatorIndex), ProvenOffence>,
+}
+
+impl Evidence {
+    pub fn new(old: Arc<ValidatorSet>) -> Self {
+        let (snapshot, certificates, blocks, proofs, proven, offences) = Default::default();
+        Self { old, snapshot, certificates, blocks, proofs, proven, offences }
+    }
+
+    /// The height, the view and the digest of the state that a replay begins with.
+    pub fn base(&self) -> (u64, u64, Digest) {
+        let header = self.snapshot.as_ref().map(|(header, _)| header);
+        header.map_or((0, 0, self.old.hash()), |it| (it.height, it.view, it.digest()))
+    }
+
+    /// The blocks that would be kept now.
+    pub fn wanted(&self) -> BTreeSet<Digest> {
+        let above = self.blocks.values().filter(|it| it.header.height > self.base().0 + 1);
+        let named =
+            above.map(|it| it.header.parent).chain(self.certificates.values().map(|it| it.block));
+        named.filter(|digest| !self.blocks.contains_key(digest)).collect()
+    }
+
+    /// Keeps `item` if it is genuine and tells more than is known. Blocks must come after whatever
+    /// names them. It fails only for a snapshot, and says why.
+    pub fn add(&mut self, item: Item) -> anyhow::Result<()> {
+        let (height, view, _) = self.base();
+        match item {
+            Item::Snapshot(bytes) => return self.add_snapshot(bytes),
+            Item::Certificate(bytes) => {
+                if let Some(new) = Certificate::after(view, &self.old, bytes) {
+                    self.certificates.entry((new.view, new.is_final, new.block)).or_insert(new);
+                }
+            }
+            Item::Block(bytes) => {
+                let block = Block::read(&bytes).filter(|it| it.header.height > height);
+                let named = block.map(|it| (it.header.digest(), it));
+                let wanted = self.wanted();
+                self.blocks.extend(named.filter(|(digest, _)| wanted.contains(digest)));
+            }
+            Item::Proof(proof) => self.add_proof(*proof),
+            Item::Offence(both) => {
+                let (offence, proof) = *both;
+                let key = (proof.genesis, offence.validator);
+                if !self.offences.contains_key(&key) && offence.verify(&self.old, &proof).is_ok() {
+                    self.offences.insert(key, ProvenOffence { offence, proof });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_snapshot(&mut self, bytes: Bytes) -> anyhow::Result<()> {
+        let claimed = replay::split(&bytes).and_then(|(seal, _)| seal.headers.first().cloned());
+        let rank = |it: &RelayHeader| (it.height, it.digest());
+        let held = self.snapshot.as_ref().map(|(header, _)| rank(header));
+        if claimed.is_some_and(|it| Some(rank(&it)) <= held) {
+            return Ok(());
+        }
+        let (header, _) = replay::snapshot(&self.old, &bytes)?;
+        self.certificates.retain(|(view, ..), _| *view > header.view);
+        self.blocks.retain(|_, block| block.header.height > header.height);
+        self.snapshot = Some((header, bytes));
+        Ok(())
+    }
+
+    fn add_proof(&mut self, proof: Proof) {
+        let key = (proof.header.chain.clone(), proof.genesis);
+        // Two blocks of one number are final only where a network went on from backups. The first wins.
+        let rank = |it: &Proof| {
+            let ruled_ms = it.finality_certificate.headers.first().map(|header| header.time_ms);
+            (it.header.number, std::cmp::Reverse((ruled_ms, it.ruling.block)))
+        };
+        let is_better = self.proofs.get(&key).is_none_or(|held| rank(held) < rank(&proof));
+        let is_news = is_better || !self.proven.contains_key(&proof.ruling.block);
+        if !is_news || !crate::is_final(&self.old, &proof) {
+            return;
+        }
+        if proof.genesis == self.old.hash() {
+            self.proven.insert(proof.ruling.block, proof.clone());
+        }
+        if is_better {
+            self.proofs.insert(key, proof);
+        }
+    }
+
+    /// This block and its ancestors, as far as they are here.
+    pub fn ancestry(&self, block: Digest) -> impl Iterator<Item = &Block> {
+        std::iter::successors(self.blocks.get(&block), |it| self.blocks.get(&it.header.parent))
+    }
+
+    /// The fewest items that give the same successor, in an order in which they can be added.
+    pub fn items(&self) -> Vec<Item> {
+        let mut items = Vec::from_iter(self.snapshot.iter().map(|it| Item::Snapshot(it.1.clone())));
+        let (mut covered, mut has_finalization) = (BTreeSet::new(), false);
+        for certificate in self.certificates.values().rev() {
+            if !covered.contains(&certificate.block) || certificate.is_final && !has_finalization {
+                has_finalization |= certificate.is_final;
+                items.push(Item::Certificate(certificate.bytes.clone()));
+                let ancestry = self.ancestry(certificate.block);
+                let new = ancestry.take_while(|it| covered.insert(it.header.digest()));
+                items.extend(new.map(Block::item));
+            }
+        }
+        items.extend(self.proofs.values().map(|proof| Item::Proof(proof.clone().into())));
+        let offences = self.offences.values().map(|it| (it.offence.clone(), it.proof.clone()));
+        items.extend(offences.map(|both| Item::Offence(both.into())));
+        items
+    }
+
+    /// What is genuine among `items`.
+    pub fn of(old: Arc<ValidatorSet>, items: impl IntoIterator<Item = Item>) -> Self {
+        let mut evidence = Self::new(old);
+        items.into_iter().for_each(|item| _ = evidence.add(item));
+        evidence
+    }
+}

@@ -1,0 +1,210 @@
+//! One operator's part: leave the stopped epoch, meet the others, and found the new validator.
+//!
+//! It can be cut short anywhere and run again. The old data directory is only read.
+
+use crate::{
+    Account, Progress, Terms,
+    disk::DataFolder,
+    estate::Bequest,
+    exchange::Revivers,
+    meeting::{Chosen, Meeting},
+};
+use anyhow::{Context, ensure};
+use lattice_client::Client;
+use lattice_files::{self as files, PUBLIC};
+use lattice_node::{
+    Config, Identity,
+    ceremony::{Body, Folder, Roll, Vote},
+    note_of_leaving,
+};
+use lattice_protocol::{Finalization, ValidatorKeys, ValidatorSet};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const POLL: Duration = Duration::from_millis(100);
+/// What is added to the configuration's name while the validator must not start.
+const SET_ASIDE: &str = "migrating";
+
+/// A validator's configuration, and all that it names.
+pub struct Home {
+    path: PathBuf,
+    pub config: Config,
+    /// Two runs for one validator could contradict each other.
+    _lock: File,
+}
+
+pub struct Joined {
+    pub genesis: PathBuf,
+    pub data: PathBuf,
+    /// None if an earlier run has founded the validator.
+    pub account: Option<Account>,
+}
+
+impl Home {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let aside = path.with_added_extension(SET_ASIDE);
+        let config = Config::load(if aside.exists() && !path.exists() { &aside } else { path })?;
+        let keys = config.keys.display();
+        let lock = File::open(&config.keys).with_context(|| format!("cannot read {keys}"))?;
+        ensure!(lock.try_lock().is_ok(), "another `lattice migrate` is using the key {keys}");
+        Ok(Self { path: path.into(), config, _lock: lock })
+    }
+
+    /// Fails if `path` is missing because its validator is in the middle of a migration.
+    pub fn expect_at(path: &Path) -> anyhow::Result<()> {
+        ensure!(
+            path.exists() || !path.with_added_extension(SET_ASIDE).exists(),
+            "this validator has left its epoch; run `lattice migrate join` to its end (see docs/upgrading.md)"
+        );
+        Ok(())
+    }
+
+    fn aside(&self) -> PathBuf {
+        self.path.with_added_extension(SET_ASIDE)
+    }
+
+    fn notebook(&self) -> PathBuf {
+        self.config.keys.with_added_extension("revivals")
+    }
+
+    /// `old` is the genesis that the configuration names. `data` is the new data directory.
+    pub fn join(
+        &self,
+        (old, keys): (Arc<ValidatorSet>, ValidatorKeys),
+        (shared, data): (&Path, Option<PathBuf>),
+        terms: Terms,
+        progress: &Progress,
+    ) -> anyhow::Result<Joined> {
+        let was_here =
+            |it: Arc<ValidatorSet>| shared.join(Revivers(it).fingerprint().to_string()).exists();
+        if old.revival().is_some() && old.predecessor().is_some_and(was_here) {
+            // The last run may have been killed just before it removed this.
+            if self.path.exists() && self.aside().exists() {
+                fs::remove_file(self.aside())?;
+            }
+            let Config { genesis, data, .. } = self.config.clone();
+            return Ok(Joined { genesis, data, account: None });
+        }
+        let most = old.thresholds().size() - old.thresholds().quorum();
+        ensure!(terms.absent <= most, "a quorum must take part, so at most {most} can be absent");
+        let carried = self.config.keys.with_added_extension("successor");
+        ensure!(
+            !old.genesis().is_first_release() || !carried.exists(),
+            "{} says that this key has accepted a successor, and it never accepts a second: chains \
+             could fork. Migrate that successor instead",
+            carried.display()
+        );
+        let Identity { keys, .. } = Identity::new(old.clone(), keys)?;
+        let data = data.unwrap_or_else(|| self.usual_data(&old));
+        let is_apart =
+            !std::path::absolute(&data)?.starts_with(std::path::absolute(&self.config.data)?);
+        ensure!(
+            is_apart,
+            "the new data directory must lie outside the old one, which is only read"
+        );
+        let folder =
+            DataFolder::open(&self.config.data, old.clone(), Some(keys.seed.identity().public()))?;
+        let own = folder.evidence(progress)?;
+        ensure!(shared.is_dir(), "there is no folder {}", shared.display());
+        self.leave(&old)?;
+
+        let roll = Revivers(old);
+        let mut meeting = Meeting::new((&roll, &keys), (shared, &self.notebook()), terms, own)?;
+        let began = Instant::now();
+        let seal = loop {
+            match meeting.step(began.elapsed())? {
+                Some(seal) => break seal,
+                None => progress.count(|| meeting.progress()),
+            }
+            std::thread::sleep(POLL);
+        };
+        self.found((meeting, seal), keys.clone(), (&folder, data), progress)
+    }
+
+    fn usual_data(&self, old: &ValidatorSet) -> PathBuf {
+        let name = self.config.data.file_name().unwrap_or_default().to_string_lossy();
+        let stem = name.strip_suffix(&format!("-epoch-{}", old.epoch())).unwrap_or(&name);
+        self.config.data.with_file_name(format!("{stem}-epoch-{}", old.epoch() + 1))
+    }
+
+    /// From now on no supervisor can start the old validator. This release looks for the note. Earlier
+    /// ones know of none, but cannot start without their configuration.
+    fn leave(&self, old: &ValidatorSet) -> anyhow::Result<()> {
+        let note = note_of_leaving(&self.config.keys, old);
+        files::replace(&note, b"\n", PUBLIC)
+            .with_context(|| format!("cannot write {}", note.display()))?;
+        let set_aside = || {
+            if self.path.exists() {
+                fs::rename(&self.path, self.aside())?;
+            }
+            files::sync(files::folder_of(&self.path))
+        };
+        set_aside().with_context(|| format!("cannot rename {}", self.path.display()))
+    }
+
+    /// Lets the validator start in its old epoch again, unless its key has voted for a successor.
+    pub fn withdraw(&self, old: Arc<ValidatorSet>) -> anyhow::Result<()> {
+        let (note, roll) = (note_of_leaving(&self.config.keys, &old), Revivers(old));
+        let letters = Folder::open(&self.notebook(), &roll)?.new_letters(&roll)?;
+        let binds =
+            |body: &Body| matches!(body, Body::Vote(Vote::Notarize(..)) | Body::Closing(..));
+        ensure!(
+            !letters.iter().any(|letter| binds(letter.body())),
+            "this key has voted for a successor, so it must never vote in the old epoch again: chains \
+             could fork. Run `lattice migrate join` to its end"
+        );
+        if note.exists() {
+            fs::remove_file(note)?;
+        }
+        if self.aside().exists() && !self.path.exists() {
+            fs::rename(self.aside(), &self.path)?;
+        }
+        Ok(())
+    }
+
+    fn found(
+        &self,
+        (mut meeting, seal): (Meeting, Finalization),
+        keys: ValidatorKeys,
+        (folder, data): (&DataFolder, PathBuf),
+        progress: &Progress,
+    ) -> anyhow::Result<Joined> {
+        let Chosen { evidence, successor } = meeting.chosen.take().expect("it has been signed");
+        meeting.exchange.learn(evidence.items());
+        let (new, closing) = successor.closed_by(seal)?;
+        // Only the moves that a client would follow are taken.
+        let client = Client::new(evidence.old.clone());
+        client.note_locations(successor.locations.clone());
+        let members = client.at_known_locations().genesis().validators.clone();
+        let identity = Identity::new(
+            new.at((0..).zip(members.into_iter().map(|it| (it.address, it.api)))),
+            keys,
+        )?;
+        let (new, known) = (&identity.validator_set, &meeting.exchange.evidence);
+        let (mut account, bequest) = (
+            successor.account_given(known),
+            Bequest { old: folder, known, successor: &successor, closing },
+        );
+
+        let name = format!("genesis-epoch-{}.json", new.epoch());
+        let genesis = files::folder_of(&self.path).join(&name);
+        let absolute = std::path::absolute(&data)?;
+        let within = absolute.strip_prefix(std::path::absolute(files::folder_of(&self.path))?);
+        let spelled = within.map_or(absolute.clone(), Path::to_owned);
+        let config =
+            Config { genesis: name.into(), data: spelled, ..Config::as_spelled(&self.aside())? };
+        lattice_node::found_revived((&self.config.keys, &data), &identity, || {
+            let uncopied =
+                || format!("cannot copy {} to {}", folder.path.display(), data.display());
+            account.reverted.extend(bequest.write(&data, new, progress).with_context(uncopied)?);
+            files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)?;
+            Ok(config.save(&self.path)?)
+        })?;
+        fs::remove_file(self.aside())?;
+        Ok(Joined { genesis, data, account: Some(account) })
+    }
+}

@@ -1,0 +1,279 @@
+//! R23: the validators of a stopped epoch agree on its successor, through a shared folder.
+//!
+//! Each reports that it has stopped and has handed in what it knows. They then agree on one choice of
+//! evidence, as founders do in a ceremony. A validator votes for a choice only if all that it knows
+//! itself would add nothing. Only the choice that has won is signed, so liars cannot split the
+//! signatures, of which each key has one.
+
+use crate::{
+    certificate::ClosingVote,
+    evidence::{Evidence, Item},
+    exchange::{Exchange, Revivers},
+    successor::Successor,
+};
+use anyhow::{Context, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lattice_node::ceremony::{Agreement, Body, CHUNK, ChoiceId, Findings, Folder, Letter, Timer};
+use lattice_protocol::{
+    BlsSignature, Digest, Finalization, Machines, Signers, ValidatorIndex, ValidatorKeys, decode,
+    encode,
+};
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+/// What the operator has decided.
+#[derive(Clone)]
+pub struct Terms {
+    /// How many validators need not report.
+    pub absent: usize,
+    pub machines: Machines,
+}
+
+/// "I have stopped, and all that I know is in these items."
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Report {
+    /// A later one replaces it.
+    number: u64,
+    items: Vec<Digest>,
+}
+
+#[derive(Default)]
+pub struct Reports(BTreeMap<ValidatorIndex, Report>);
+
+impl Reports {
+    pub fn hear(&mut self, letter: &Letter) {
+        if let Body::Report(bytes) = letter.body()
+            && let Ok(report) = decode::<Report>(bytes)
+            && self.0.get(&letter.author()).is_none_or(|held| held.number < report.number)
+        {
+            self.0.insert(letter.author(), report);
+        }
+    }
+
+    /// The validators whose reports, or some of whose items, have not been seen.
+    pub fn missing(&self, exchange: &Exchange) -> Vec<ValidatorIndex> {
+        let is_whole = |it: &Report| it.items.iter().all(|name| exchange.seen.contains(name));
+        let all = exchange.evidence.old.thresholds().indices();
+        all.filter(|validator| !self.0.get(validator).is_some_and(is_whole)).collect()
+    }
+}
+
+/// The evidence of a choice, and the successor that it gives.
+pub struct Chosen {
+    pub evidence: Evidence,
+    pub successor: Successor,
+}
+
+impl Chosen {
+    pub fn read(roll: &Revivers, choice: &[u8]) -> anyhow::Result<Self> {
+        let (machines, items): (Machines, Vec<Item>) = decode(choice)?;
+        let evidence = Evidence::of(roll.0.clone(), items);
+        Ok(Self { successor: evidence.successor(machines)?, evidence })
+    }
+}
+
+pub struct Meeting<'a> {
+    roll: &'a Revivers,
+    keys: &'a ValidatorKeys,
+    me: ValidatorIndex,
+    terms: Terms,
+    shared: Folder,
+    /// What it has said, so that it never contradicts that.
+    notebook: Folder,
+    pub exchange: Exchange,
+    reports: Reports,
+    has_reported: bool,
+    agreement: Agreement<'a>,
+    timer: Timer,
+    /// The last proposal that it checked, and whether it may vote for that.
+    checked: Option<(ChoiceId, bool)>,
+    pub chosen: Option<Chosen>,
+    /// The closing that this key has signed.
+    signed: Option<Digest>,
+    /// By closing and by author, unchecked.
+    signatures: BTreeMap<(Digest, ValidatorIndex, bool), (Signers, BlsSignature)>,
+}
+
+impl<'a> Meeting<'a> {
+    pub fn new(
+        (roll, keys): (&'a Revivers, &'a ValidatorKeys),
+        (shared, notebook): (&Path, &Path),
+        terms: Terms,
+        own: Evidence,
+    ) -> anyhow::Result<Self> {
+        let me =
+            roll.0.index_of(&keys.seed.identity().public()).context("the key is not listed")?;
+        let unusable = |path: &Path| format!("cannot use the folder {}", path.display());
+        let mut meeting = Self {
+            shared: Folder::open(shared, roll).with_context(|| unusable(shared))?,
+            notebook: Folder::open(notebook, roll).with_context(|| unusable(notebook))?,
+            exchange: Exchange::new(own),
+            reports: Reports::default(),
+            has_reported: false,
+            agreement: Agreement::new(roll, me),
+            timer: Timer::default(),
+            checked: None,
+            chosen: None,
+            signed: None,
+            signatures: BTreeMap::new(),
+            roll,
+            keys,
+            me,
+            terms,
+        };
+        for (name, chunk) in meeting.notebook.named(CHUNK)? {
+            meeting.shared.add(&name, &chunk)?;
+        }
+        for letter in meeting.notebook.new_letters(roll)? {
+            meeting.hear(&letter);
+            meeting.shared.post(&letter)?;
+        }
+        Ok(meeting)
+    }
+
+    fn hear(&mut self, letter: &Letter) {
+        self.agreement.hear(letter);
+        self.reports.hear(letter);
+        if let Body::Closing(closing, signers, sum) = letter.body() {
+            let key = (*closing, letter.author(), signers.len() > 1);
+            self.signatures.insert(key, (signers.clone(), *sum));
+            self.signed = self.signed.or(Some(*closing).filter(|_| letter.author() == self.me));
+        }
+    }
+
+    fn say(&mut self, body: Body) -> anyhow::Result<()> {
+        let letter = Letter::new(self.roll, &self.keys.seed, self.me, body);
+        self.notebook.post(&letter).context("cannot write in the notebook beside the key")?;
+        self.hear(&letter);
+        self.shared.post(&letter).context("cannot write in the shared folder")
+    }
+
+    fn is_ready(&self) -> bool {
+        self.reports.missing(&self.exchange).len() <= self.terms.absent
+    }
+
+    /// Reads what is new and answers it. Gives the closing's seal once a quorum has signed it.
+    pub fn step(&mut self, now: Duration) -> anyhow::Result<Option<Finalization>> {
+        // Before the reading, so that its own slow work is not held against a leader.
+        let overdue = self.is_ready().then(|| self.timer.overdue(&self.agreement, now)).flatten();
+        self.shared.new_letters(self.roll)?.iter().for_each(|letter| self.hear(letter));
+        self.exchange.trade(&self.shared).context("cannot use the shared folder")?;
+        if !std::mem::replace(&mut self.has_reported, true) {
+            let number = self.reports.0.get(&self.me).map_or(0, |last| last.number + 1);
+            let items = self.exchange.items.iter().map(|(name, _)| *name).collect();
+            self.say(Body::Report(encode(&Report { number, items })))?;
+        }
+        loop {
+            let found = Findings { overdue, ..self.find()? };
+            let bodies = self.agreement.speak(found);
+            if bodies.is_empty() {
+                return self.close();
+            }
+            bodies.into_iter().try_for_each(|body| self.say(body))?;
+        }
+    }
+
+    /// Does the work that the agreement is waiting for.
+    fn find(&mut self) -> anyhow::Result<Findings> {
+        let mut found = Findings::default();
+        if self.agreement.decided().is_some() || !self.is_ready() {
+            return Ok(found);
+        }
+        if self.agreement.must_offer() {
+            // It offers nothing that it could not vote for.
+            self.exchange.evidence.successor(self.terms.machines)?;
+            let items = Vec::from_iter(self.exchange.items.iter().map(|(_, item)| item));
+            let choice = encode(&(self.terms.machines, items));
+            found.offered = Some(ChoiceId::offer(self.roll, &self.shared, &choice)?);
+        }
+        if let Some(proposed) = self.agreement.to_check() {
+            if self.checked.is_none_or(|(last, _)| last != proposed)
+                && let Some(choice) = proposed.whole(self.roll, &self.shared)?
+            {
+                self.checked = Some((proposed, self.check(proposed, &choice)?));
+            }
+            found.sound = Some(proposed).filter(|_| self.checked == Some((proposed, true)));
+        }
+        Ok(found)
+    }
+
+    /// Whether the choice leaves nothing out. If so, this posts its share of keeping the choice.
+    fn check(&mut self, id: ChoiceId, choice: &[u8]) -> anyhow::Result<bool> {
+        let Ok(Chosen { evidence, successor }) = Chosen::read(self.roll, choice) else {
+            return Ok(false);
+        };
+        self.exchange.learn(evidence.items());
+        let is_whole =
+            self.exchange.evidence.successor(self.terms.machines)?.closing == successor.closing;
+        if is_whole {
+            let (name, chunk) = id.chunk(self.roll, choice, self.me);
+            self.notebook.add(&name, &chunk)?;
+            self.shared.add(&name, &chunk)?;
+        }
+        Ok(is_whole)
+    }
+
+    /// Signs the choice that has won, and adds the signatures up.
+    fn close(&mut self) -> anyhow::Result<Option<Finalization>> {
+        if let Some(decided) = self.agreement.decided().filter(|_| self.chosen.is_none()) {
+            let choice = decided.fetch(self.roll, &self.shared)?;
+            self.chosen = choice.map(|it| Chosen::read(self.roll, &it)).transpose()?;
+        }
+        let Some(header) = self.chosen.as_ref().map(|it| it.successor.closing.clone()) else {
+            return Ok(None);
+        };
+        let (old, closing, vote) = (&self.roll.0, header.digest(), ClosingVote::on(&header));
+        let message = vote.message(old);
+        match self.signed {
+            Some(signed) => ensure!(
+                signed == closing,
+                "this key has signed another successor, and never signs a second: chains could fork. \
+                 Do all validators run the same release?"
+            ),
+            None => {
+                let own = BlsSignature::vote(old, self.keys, &message);
+                self.say(Body::Closing(closing, Signers::from_iter([self.me]), own))?;
+            }
+        }
+        let Some((signers, sum)) = self.sum(closing, &message) else { return Ok(None) };
+        // Liars may delete their signatures once this validator has left.
+        self.say(Body::Closing(closing, signers.clone(), sum))?;
+        Ok(Some(vote.finalization(old, &signers, sum)))
+    }
+
+    /// A quorum's signatures. Those that are false are forgotten.
+    fn sum(&mut self, closing: Digest, message: &[u8]) -> Option<(Signers, BlsSignature)> {
+        let old = &self.roll.0;
+        self.signatures.retain(|&(of, _, is_sum), (signers, sum)| {
+            of == closing && (!is_sum || sum.is_quorums(old, signers, message))
+        });
+        if let Some((_, whole)) = self.signatures.iter().find(|((.., is_sum), _)| *is_sum) {
+            return Some(whole.clone());
+        }
+        (self.signatures.len() >= old.thresholds().quorum()).then_some(())?;
+        let singles = self.signatures.iter().map(|(key, (_, vote))| (key.1, *vote));
+        let spoilers = BlsSignature::spoilers(old, message, singles);
+        self.signatures.retain(|(_, author, _), _| !spoilers.contains(author));
+        let signers = self.signatures.keys().map(|key| key.1).collect();
+        let sum = BlsSignature::sum(self.signatures.values().map(|it| it.1))?;
+        sum.is_quorums(old, &signers, message).then_some((signers, sum))
+    }
+
+    /// What it is waiting for.
+    pub fn progress(&self) -> String {
+        let (missing, quorum) =
+            (self.reports.missing(&self.exchange), self.roll.0.thresholds().quorum());
+        if self.chosen.is_some() {
+            format!(
+                "{} validators have signed the successor, and {quorum} must",
+                self.signatures.len()
+            )
+        } else if self.is_ready() {
+            format!("agreeing on the successor, in round {}", self.agreement.round())
+        } else {
+            let (count, shown) = (missing.len(), &missing[..missing.len().min(20)]);
+            format!(
+                "waiting for {count} validators to report, such as {shown:?}; --absent {count} goes on without them"
+            )
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A stopped network's state, brought as far forward as its relay blocks go.
+//!
+//! Version 4 is replayed by the relay chain's own rules, and earlier ones by [`crate::frozen`].
+
+use crate::frozen::Machine;
+use anyhow::{Context, ensure};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use lattice_protocol::{
+    BlockId, ChainName, Closing, Digest, Entry, FinalityCertificate, Header, Location, Machines,
+    RelayHeader, Ruling, RulingKind, Signed, Signers, ValidatorSet, decode,
+};
+use lattice_relay::{Offence, State};
+use std::collections::BTreeMap;
+
+/// The one refusal that no further evidence can lift.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this epoch has closed, so it has a successor already and can get no other. Start its validators \
+     again until the chains have moved"
+)]
+pub struct Closed;
+
+pub const FORGED: &str = "the snapshot is not the certified state";
+pub const UNSETTLED: &str = "chains were still on their way from the epoch before, so this one \
+    does not know where they stand";
+
+/// What a successor takes over.
+pub struct Heritage {
+    /// The chains with their modules, as a change of validators hands them over.
+    pub records: Bytes,
+    pub tips: BTreeMap<ChainName, (u64, BlockId)>,
+    pub disabled: Signers,
+    pub offences: Vec<Offence>,
+    pub randomness: Digest,
+    /// That of the epoch before the stopped one.
+    pub closing: Option<Closing>,
+    pub locations: Vec<Signed<Location>>,
+    /// The blocks that were included, and had not ended.
+    pub pending: Vec<Header>,
+}
+
+pub trait Replay {
+    /// Goes on by a relay block that a quorum has certified, and gives the blocks that it makes final.
+    fn apply(
+        &mut self,
+        old: &ValidatorSet,
+        header: &RelayHeader,
+        entries: &[u8],
+    ) -> anyhow::Result<Vec<(Header, Ruling)>>;
+
+    fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)>;
+
+    /// Makes a block its chain's final tip, whose relay block is lost. If the rules that it names are
+    /// lost too, this suspends the chain, and gives false. A chain whose registration is lost becomes
+    /// the registrar's.
+    fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool;
+
+    fn heritage(&self, old: &ValidatorSet, machines: Machines) -> anyhow::Result<Heritage>;
+}
+
+pub fn genesis(old: &ValidatorSet) -> anyhow::Result<Box<dyn Replay>> {
+    Ok(if old.is_old() { Box::new(Machine::genesis(old)?) } else { Box::new(State::genesis(old)?) })
+}
+
+/// The relay header that a snapshot claims, and its state's bytes.
+pub fn split(mut snapshot: &[u8]) -> Option<(FinalityCertificate, &[u8])> {
+    FinalityCertificate::deserialize(&mut snapshot).ok().map(|seal| (seal, snapshot))
+}
+
+/// Checks the snapshot's certificate, and its state against that.
+pub fn snapshot(
+    old: &ValidatorSet,
+    bytes: &[u8],
+) -> anyhow::Result<(RelayHeader, Box<dyn Replay>)> {
+    let (seal, state) = split(bytes).context(FORGED)?;
+    let header = seal.verify(old).context("the snapshot is of another network")?.clone();
+    let replay: Box<dyn Replay> = if old.is_old() {
+        Box::new(Machine::read(old, state, header.state)?)
+    } else {
+        Box::new(decode(state).ok().filter(|it: &State| it.root() == header.state).context(FORGED)?)
+    };
+    Ok((header, replay))
+}
+
+impl Replay for State {
+    fn apply(
+        &mut self,
+        old: &ValidatorSet,
+        header: &RelayHeader,
+        entries: &[u8],
+    ) -> anyhow::Result<Vec<(Header, Ruling)>> {
+        let entries: Vec<Entry> = decode(entries)?;
+        let applied = State::apply(self, old, header.time_ms, &entries)?.in_view(header.view);
+        let height = header.height;
+        ensure!(applied.state.root() == header.state, "relay block {height} gives another state");
+        *self = applied.state;
+        let finals = applied.ruled.into_iter().filter(|it| it.ruling.kind == RulingKind::Final);
+        Ok(finals.map(|it| (it.header.body, it.ruling)).collect())
+    }
+
+    fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)> {
+        self.chain(chain).map(|it| (it.finalized.number, it.finalized.id))
+    }
+
+    fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool {
+        self.leap_to_final(old, header)
+    }
+
+    fn heritage(&self, old: &ValidatorSet, _: Machines) -> anyhow::Result<Heritage> {
+        ensure!(self.moved_to().is_none(), Closed);
+        ensure!(self.is_settled(), UNSETTLED);
+        let (awaited, records) = self.bequest(old);
+        let tip =
+            |it: &lattice_relay::Chain| (it.name.clone(), (it.finalized.number, it.finalized.id));
+        Ok(Heritage {
+            records,
+            tips: self.chains().map(tip).collect(),
+            disabled: awaited.disabled,
+            offences: self.offences().cloned().collect(),
+            randomness: awaited.randomness,
+            closing: self.closing().cloned(),
+            locations: self.locations().values().cloned().collect(),
+            pending: self.pending().map(|block| block.header.body.clone()).collect(),
+        })
+    }
+}

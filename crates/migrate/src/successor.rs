@@ -1,0 +1,242 @@
+//! R23: the successor that follows from some evidence. Everybody who has that evidence gets the same.
+
+use crate::{
+    account::{Account, named},
+    evidence::{Block, Evidence},
+    replay::{self, Heritage, Replay},
+};
+use anyhow::Context;
+use lattice_protocol::{
+    Awaited, BlockId, ChainName, Closing, Digest, FinalityCertificate, Finalization, Genesis,
+    Handover, Header, Location, Machines, Opening, Params, Proof, RelayHeader, Ruling, Signed,
+    Succession, ValidatorSet, format, merkle::Tree,
+};
+use lattice_relay::{Offence, State};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub struct Successor {
+    /// Without its closing.
+    genesis: Genesis,
+    /// The stopped epoch's last relay header. It is in no relay block: a quorum signs it instead.
+    pub closing: RelayHeader,
+    /// That header's, on the blocks that became final after the snapshot. Their own proofs may be on
+    /// no disk, or only on a liar's.
+    rulings: Vec<Final>,
+    /// The chains whose tips are known only by their proofs, and when those were ruled final.
+    leaps: BTreeMap<ChainName, u64>,
+    pub account: Account,
+    /// Where validators have moved. They are only hints, and each one's own word.
+    pub locations: Vec<Signed<Location>>,
+}
+
+/// A block that the replay has made final.
+struct Final {
+    header: Header,
+    ruling: Ruling,
+    ruled_ms: u64,
+    /// Otherwise its relay block is only notarized.
+    is_sure: bool,
+}
+
+fn ruled_ms(proof: &Proof) -> u64 {
+    proof.finality_certificate.headers.first().map_or(0, |header| header.time_ms)
+}
+
+impl Evidence {
+    /// The relay blocks from the snapshot up to the newest that is certified, if they are all here.
+    ///
+    /// One that is only notarized counts, since liars may hold its finalization back. Every block that
+    /// was finalized is among the ancestors of each notarized block of a later view.
+    fn path(&self) -> Vec<&Block> {
+        let base = self.base().2;
+        let paths =
+            self.certificates.values().rev().map(|it| Vec::from_iter(self.ancestry(it.block)));
+        let mut paths = paths.filter(|path| path.last().is_some_and(|it| it.header.parent == base));
+        paths.next().unwrap_or_default().into_iter().rev().collect()
+    }
+
+    fn own_proofs(&self) -> impl Iterator<Item = &Proof> {
+        // Retired keys could have signed those of earlier epochs.
+        self.proofs.values().filter(|proof| proof.genesis == self.old.hash())
+    }
+
+    /// The state after [`Self::path`], and the blocks that it made final.
+    fn replay(&self) -> anyhow::Result<(Box<dyn Replay>, Vec<Final>)> {
+        let mut state = match &self.snapshot {
+            Some((_, bytes)) => replay::snapshot(&self.old, bytes)?.1,
+            None => replay::genesis(&self.old)?,
+        };
+        let (path, mut finals) = (self.path(), Vec::new());
+        let is_finalized =
+            |it: &RelayHeader| self.certificates.contains_key(&(it.view, true, it.digest()));
+        let sure = path.iter().rposition(|it| is_finalized(&it.header));
+        for (at, Block { header, entries }) in path.into_iter().enumerate() {
+            let ruled = state.apply(&self.old, header, entries)?;
+            let (ruled_ms, is_sure) = (header.time_ms, Some(at) <= sure);
+            finals.extend(ruled.into_iter().map(|(header, ruling)| Final {
+                header,
+                ruling,
+                ruled_ms,
+                is_sure,
+            }));
+        }
+        Ok((state, finals))
+    }
+
+    /// All that the state knows of offences, with or without the proofs.
+    pub fn offenders(&self) -> anyhow::Result<Vec<Offence>> {
+        Ok(self.replay()?.0.heritage(&self.old, self.old.params().machines)?.offences)
+    }
+
+    /// Moves each tip to the block that a proof shows beyond it. Gives when those were ruled final.
+    fn leap(
+        &self,
+        state: &mut dyn Replay,
+        finals: &mut Vec<Final>,
+        account: &mut Account,
+    ) -> BTreeMap<ChainName, u64> {
+        let mut leaps = BTreeMap::new();
+        for proof @ Proof { header, .. } in self.own_proofs() {
+            let tip = state.tip(&header.chain);
+            let (number, id) = tip.unwrap_or((0, BlockId::ZERO));
+            if header.number < number || header.id() == id {
+                continue;
+            }
+            // No ancestor is ruled later than its descendant. And a block that was only notarized may
+            // have lost to one that nobody has kept.
+            let is_behind =
+                |it: &Final| it.header.number < header.number && it.ruled_ms <= ruled_ms(proof);
+            let is_ancestor = |it: &Final| header.parent == id || it.is_sure && is_behind(it);
+            finals.retain(|it| it.header.chain != header.chain || is_ancestor(it));
+            account.without_owner.extend(tip.is_none().then(|| header.chain.clone()));
+            let is_known = state.leap_to(&self.old, header);
+            account.without_rules.extend((!is_known).then(|| header.chain.clone()));
+            leaps.insert(header.chain.clone(), ruled_ms(proof));
+        }
+        leaps
+    }
+
+    pub fn successor(&self, machines: Machines) -> anyhow::Result<Successor> {
+        let ((mut state, mut rulings), mut account) = (self.replay()?, Account::default());
+        let leaps = self.leap(&mut *state, &mut rulings, &mut account);
+        let heritage = state.heritage(&self.old, machines)?;
+
+        let last =
+            self.path().last().map(|it| &it.header).or(self.snapshot.as_ref().map(|it| &it.0));
+        let (height, view, parent) =
+            last.map_or(self.base(), |it| (it.height, it.view, it.digest()));
+        let sealed = self.own_proofs().flat_map(|it| it.finality_certificate.headers.first());
+        let known = Vec::from_iter(sealed.chain(last));
+        let highest =
+            |of: fn(&RelayHeader) -> u64| known.iter().map(|it| of(it)).max().unwrap_or(0);
+        // No mailbox's time may fall.
+        let (height_known, time_ms) = (highest(|it| it.height), highest(|it| it.time_ms));
+        let genesis = self.genesis(&heritage, machines, (height_known, time_ms));
+        // Each key signs once, so nobody may sign what could not start.
+        State::genesis(&*ValidatorSet::new(genesis.clone())?).context(
+            "the successor cannot take the chains. If they do not fit its machines, state better ones \
+             with --cores, --link-mbit or --blocks-per-s",
+        )?;
+        let closing = RelayHeader {
+            height: height_known + 1,
+            view: highest(|it| it.view) + 1,
+            parent,
+            time_ms,
+            entries: Digest::ZERO,
+            state: Closing::root(genesis.hash(), Handover::of_revival().digest()),
+            rulings: tree(&rulings).root(),
+        };
+        let is_open =
+            |it: &&Header| heritage.tips.get(&it.chain).is_some_and(|tip| it.number > tip.0);
+        account.pending = heritage.pending.iter().filter(is_open).map(named).collect();
+        let unconnected = self.blocks.values().map(|it| it.header.height);
+        (account.height, account.highest_known) =
+            (height, unconnected.fold(height_known, u64::max));
+        let has_later = self.certificates.last_key_value().is_some_and(|(key, _)| key.0 > view);
+        account.lacks_relay_blocks = has_later || height_known > height;
+        account.tips = heritage.tips;
+        Ok(Successor { genesis, closing, rulings, leaps, account, locations: heritage.locations })
+    }
+
+    /// The same validators, to which every chain is handed over at once.
+    fn genesis(
+        &self,
+        heritage: &Heritage,
+        machines: Machines,
+        (height, time_ms): (u64, u64),
+    ) -> Genesis {
+        let old = &self.old;
+        let awaited = Awaited {
+            records: Awaited::hash_of(&heritage.records),
+            disabled: heritage.disabled.clone(),
+            absences: 0,
+            randomness: heritage.randomness,
+            retention_ms: old.params().retention_ms,
+            links: old.links_with(heritage.closing.as_ref()),
+        };
+        let opening = Opening { height, time_ms, awaited: Some(awaited), ..Opening::default() };
+        let same = Succession::after(old, old.thresholds().indices().map(Some).collect());
+        Genesis {
+            version: format::GENESIS.version,
+            params: Params { machines, ..old.params().clone() },
+            chains: Vec::new(),
+            follows: Some(Succession { opening, records: heritage.records.clone(), ..same }),
+            ..old.genesis().clone()
+        }
+    }
+}
+
+fn tree(rulings: &[Final]) -> Tree {
+    Tree::new(rulings.iter().map(|it| it.ruling.leaf()).collect())
+}
+
+impl Successor {
+    /// The new network, and the proofs that the closing gives.
+    pub fn closed_by(
+        &self,
+        finalization: Finalization,
+    ) -> anyhow::Result<(Arc<ValidatorSet>, Vec<Proof>)> {
+        let seal = FinalityCertificate { headers: vec![self.closing.clone()], finalization };
+        let (mut genesis, tree) = (self.genesis.clone(), tree(&self.rulings));
+        let follows = genesis.follows.as_mut().expect("it is a successor");
+        follows.revival = Some(seal.clone());
+        let proof = |(Final { header, ruling, .. }, index): (&Final, u32)| Proof {
+            version: Proof::version_for(header),
+            genesis: follows.predecessor,
+            header: header.clone(),
+            ruling: *ruling,
+            index,
+            path: tree.path(index as usize),
+            finality_certificate: seal.clone(),
+            links: Vec::new(),
+            anchor: None,
+        };
+        let proofs = self.rulings.iter().zip(0..).map(proof).collect();
+        Ok((ValidatorSet::new(genesis)?, proofs))
+    }
+
+    /// Whether the block of a finality proof can be its chain's tip or an ancestor of that. It is not
+    /// if the proof came late, or if validators went on from backups and forked the chain.
+    pub fn may_keep(&self, proof: &Proof) -> bool {
+        let Proof { header, ruling, .. } = proof;
+        let (number, id) =
+            self.account.tips.get(&header.chain).copied().unwrap_or((0, BlockId::ZERO));
+        let is_rival = |it: &Final| {
+            (&it.header.chain, it.header.number) == (&header.chain, header.number)
+                && it.ruling.block != ruling.block
+        };
+        ruling.block == id
+            || header.number < number
+                && self.leaps.get(&header.chain).is_none_or(|tips_ms| ruled_ms(proof) <= *tips_ms)
+                && !self.rulings.iter().any(is_rival)
+    }
+
+    /// Its account, with what `all` proves final and it does not keep.
+    pub fn account_given(&self, all: &Evidence) -> Account {
+        let lost = all.proven.values().filter(|proof| !self.may_keep(proof));
+        Account {
+            reverted: lost.map(|proof| named(&proof.header)).collect(),
+            ..self.account.clone()
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What anybody can do in the shared folder without a validator's key: hand in proofs, and look on.
+
+use crate::{
+    Account,
+    disk::files_in,
+    evidence::{Evidence, Item},
+    exchange::{Exchange, Revivers},
+    gateway::unsealed,
+    meeting::Reports,
+};
+use anyhow::{Context, ensure};
+use lattice_node::ceremony::{Agreement, Folder};
+use lattice_protocol::{ChainName, Proof, ValidatorIndex, ValidatorSet};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+/// How far a revival has come.
+#[derive(serde::Serialize)]
+pub struct Status {
+    /// The validators who have not reported.
+    pub missing: Vec<ValidatorIndex>,
+    /// Whether the successor is settled, so that no more evidence counts.
+    pub is_chosen: bool,
+    pub account: Account,
+}
+
+pub fn status(old: Arc<ValidatorSet>, shared: &Path) -> anyhow::Result<Status> {
+    let roll = Revivers(old.clone());
+    let (mut folder, mut exchange) =
+        (open(shared, &roll)?, Exchange::new(Evidence::new(old.clone())));
+    exchange.read(&folder)?;
+    let (mut reports, mut agreement) = (Reports::default(), Agreement::new(&roll, 0));
+    for letter in folder.new_letters(&roll)? {
+        reports.hear(&letter);
+        agreement.hear(&letter);
+    }
+    let choice = agreement.decided().map(|it| it.fetch(&roll, &folder)).transpose()?.flatten();
+    let successor = match &choice {
+        Some(choice) => crate::meeting::Chosen::read(&roll, choice)?.successor,
+        None => exchange.evidence.successor(lattice_protocol::Machines::AMPLE)?,
+    };
+    let account = successor.account_given(&exchange.evidence);
+    Ok(Status { missing: reports.missing(&exchange), is_chosen: choice.is_some(), account })
+}
+
+fn open(shared: &Path, roll: &Revivers) -> anyhow::Result<Folder> {
+    ensure!(shared.is_dir(), "there is no folder {}", shared.display());
+    Folder::open(shared, roll)
+        .with_context(|| format!("cannot use the folder {}", shared.display()))
+}
+
+/// Posts the newest finality proof of each chain that `sources` have, and gives their numbers. A source
+/// is a proof's file, a gateway's data directory, or its archive.
+pub fn hand_in(
+    old: Arc<ValidatorSet>,
+    shared: &Path,
+    sources: &[PathBuf],
+) -> anyhow::Result<BTreeMap<ChainName, u64>> {
+    let mut evidence = Evidence::new(old.clone());
+    for source in sources {
+        let (mut found, shown) = (Vec::new(), source.display());
+        if source.is_dir() {
+            search(source, &mut found)?;
+        } else {
+            let text =
+                lattice_files::read_text(source).with_context(|| format!("cannot read {shown}"))?;
+            let proof: Proof =
+                serde_json::from_str(&text).with_context(|| format!("{shown} is no proof"))?;
+            proof.verify(&old).with_context(|| format!("{shown} proves nothing in this epoch"))?;
+            found.push(proof);
+        }
+        found.sort_by_key(|proof| std::cmp::Reverse(proof.header.number));
+        found.into_iter().try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
+    }
+    evidence.proofs.retain(|(_, genesis), _| *genesis == old.hash());
+    let numbers =
+        evidence.proofs.values().map(|it| (it.header.chain.clone(), it.header.number)).collect();
+    Exchange::new(evidence).post(&open(shared, &Revivers(old))?, &Default::default())?;
+    Ok(numbers)
+}
+
+/// Gateways keep proofs in their own files, in archives and in letters. They prove themselves, so this
+/// tries every file in each of those forms.
+fn search(folder: &Path, found: &mut Vec<Proof>) -> anyhow::Result<()> {
+    let mut paths = files_in(folder)?;
+    paths.retain(|it| {
+        !it.is_symlink() && !["blocks", "queue", "dead"].iter().any(|name| it.ends_with(name))
+    });
+    if folder.ends_with("final") {
+        // An archive's folders are named by thousands. The newest may have no proof yet.
+        paths.sort_by_key(|it| it.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()));
+        paths.drain(..paths.len().saturating_sub(2));
+    }
+    for path in paths {
+        if path.is_dir() {
+            search(&path, found)?;
+            continue;
+        }
+        let file =
+            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let bytes = unsealed(&file).unwrap_or(&file);
+        found.extend(serde_json::from_slice::<Proof>(bytes));
+        found.extend(crate::gateway::proofs_in_letters(bytes));
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! R23: the successor of an epoch that has stopped for good.
+//!
+//! A quorum of the old keys signs one last relay header, which closes their epoch as any other closing
+//! does. So a verifier follows its link like any other. It hands no chain over by itself: all of them
+//! arrive with it, as the opening has them.
+
+use crate::{Arrival, Digest, Handover, Signers, ValidatorSet};
+
+impl Handover {
+    /// No relay chain can give this, since its state's root is a hash.
+    pub fn of_revival() -> Self {
+        Self { disabled: Signers::default(), leaves: Digest::ZERO, state: Digest::ZERO }
+    }
+}
+
+impl Arrival {
+    pub fn is_revival(&self) -> bool {
+        self.handover == Handover::of_revival()
+    }
+}
+
+impl ValidatorSet {
+    /// The entry that brings this epoch's chains, if it has revived its predecessor.
+    pub fn revival(&self) -> Option<Arrival> {
+        let seal = self.genesis().follows.as_ref()?.revival.clone()?;
+        Some(Arrival { seal, handover: Handover::of_revival(), leaves: Vec::new() })
+    }
+
+    /// The hash of the epoch that these validators founded, before any revival. What is drawn by it
+    /// stays with the same validators, who have it on their disks.
+    pub fn founding_hash(&self) -> Digest {
+        let revival = Handover::of_revival().digest();
+        let is_founded =
+            |it: &&Self| it.lineage.closing.get().is_none_or(|it| it.handover != revival);
+        self.ancestry().find(is_founded).unwrap_or(self).hash()
+    }
+
+    /// Whether this is a revival, to which links that quorums have signed lead from `earlier`.
+    pub fn has_revived(&self, earlier: &Self) -> bool {
+        let Some(arrival) = self.revival() else { return false };
+        let links = self.links_with(Some(&arrival.closing()));
+        let mut later = links.iter().filter(|link| link.epoch > earlier.epoch());
+        let first = later.next().map(|link| earlier.followed_by(link));
+        let last = first.map(|first| later.try_fold(first?, |epoch, link| epoch.followed_by(link)));
+        last.is_some_and(|epoch| epoch.is_ok_and(|it| it.hash() == self.hash()))
+    }
+}

@@ -1,0 +1,53 @@
+//! R23: what the successor of a stopped epoch takes from its last state.
+
+use super::record;
+use crate::{Chain, Registered, State, shared::Shared};
+use bytes::Bytes;
+use lattice_protocol::{Awaited, Header, Limits, Registration, Reservation, Rules, ValidatorSet};
+use std::sync::Arc;
+
+impl State {
+    /// What an opening awaits, with the chains as they are now. Pending blocks stay behind.
+    pub fn bequest(&self, validator_set: &ValidatorSet) -> (Awaited, Bytes) {
+        let records = record::freeze(self);
+        let awaited = Awaited {
+            records: Awaited::hash_of(&records),
+            disabled: self.disabled.clone(),
+            absences: 0,
+            randomness: self.groups.newest_randomness(),
+            retention_ms: validator_set.params().retention_ms,
+            links: validator_set.links_with(self.closing()),
+        };
+        (awaited, records)
+    }
+
+    /// Makes a block with a finality proof its chain's tip, though its relay block is lost. Afterwards
+    /// the state is good only for [`Self::bequest`].
+    ///
+    /// If the block's rules are lost too, this suspends the chain, and gives false. A chain whose
+    /// registration is lost becomes the registrar's, so that nobody else can take its name.
+    pub fn leap_to_final(&mut self, validator_set: &ValidatorSet, header: &Header) -> bool {
+        let chain = self.chains.edit().entry(header.chain.clone()).or_insert_with(|| {
+            let limits = Limits { fuel: 0, memory_bytes: 0, bundle_bytes: 1 };
+            let rules = Rules { module: Bytes::new(), limits };
+            let usual = Registration::new(
+                header.chain.clone(),
+                validator_set.genesis().registrar,
+                rules.clone(),
+            );
+            let least =
+                Registration { reservation: Reservation::full(1), module_quota: 0, ..usual };
+            Shared::new(Chain::new(&least, Arc::new(Registered::new(rules, 1))))
+        });
+        let chain = chain.edit();
+        let is_known = chain.all_rules().any(|rules| rules.hash == header.rules);
+        chain.schedule.drop_after(chain.finalized.number);
+        chain.schedule.include(header);
+        chain.finalize(header.tip());
+        chain.mailbox = header.mailbox();
+        if !is_known {
+            chain.suspended_after = Some(header.number);
+        }
+        is_known
+    }
+}

@@ -1,0 +1,184 @@
+"""A network of this release stops for good, and `lattice migrate` revives it. cases.py runs them."""
+
+import shutil
+import subprocess
+import time
+
+from acts import each
+from halt_cases import all_halt, back_up, restore
+from mail_cases import is_sound
+from net import LATTICE, Net, Server, at_once
+from postman import until
+from registry import case
+from revivers import Team, contents, meeting, migrate, must_migrate, revive
+
+
+def two_teams(net: Net) -> list[Team]:
+    return [Team(net, "fast", 500, 16_000).start(), Team(net, "large", 3000, 400_000).start()]
+
+
+def have_kept_all(net: Net, teams: list[Team], servers: list[Server], each_asked: int = 6) -> bool:
+    broken = [line for team in teams for line in team.finish(servers, each_asked)]
+    print(*broken[:10], sep="\n")
+    alarms = [it.name for it in servers if net.ask(it, "/v1/status")["got"]["validator"]["alarms"]]
+    return bool(is_sound(net) and not broken and not alarms)
+
+
+def has_stopped(teams: list[Team], for_s: float) -> bool:
+    before = [len(team.final) for team in teams]
+    time.sleep(for_s)
+    return before == [len(team.final) for team in teams]
+
+
+@case("landing")
+def rolled_back(net: Net) -> bool:
+    """Bug 36. Three of seven lose their last 0.2 s of writes, as when a zone's storage fails over to a replica.
+
+    Gateways, producers and readers run throughout, and nobody tells them of the revival."""
+    net.found(slow_ms=50)
+    teams, zone = two_teams(net), net.v[:3]
+    time.sleep(15)
+    each(Server.pause, zone), time.sleep(0.05)
+    each(lambda it: shutil.copytree(it.data, it.home / "copy"), zone)
+    each(Server.resume, zone), time.sleep(0.2)
+    each(Server.roll_back, zone), each(Server.start, zone)
+    time.sleep(5)
+    assert has_stopped(teams, 5), "the network has not stopped, so this shows nothing"
+
+    each(Server.kill, net.v)
+    old = [it.data for it in net.v]
+    before, (account, _) = contents(*old), revive(net, net.v)
+    assert contents(*old) == before and not account["lacks_relay_blocks"] and not account["reverted"], account
+    each(Server.start, net.v), time.sleep(3)
+    teams[0].moves_within(30)
+    return have_kept_all(net, teams, net.v)
+
+
+@case("landing")
+def revived_from_backups(net: Net) -> bool:
+    """Every disk is old, so they halt, and only teams can prove the newest blocks final. One operator comes late."""
+    net.n = 4
+    net.found()
+    team = Team(net, "fast", 200, 1000)
+    for _ in range(3):
+        team.post()
+    until("it is final", lambda: net.ask(team.gateway, "/v1/chains/fast/final/3?wait_ms=5000")["status"] == 200)
+    back_up(net)
+    net.register("late")
+    (net.folder / "bundle").write_bytes(b"\0\0")
+    assert net.cli("submit", "late", "bundle", "--key", "a.key", "--proof", "late.json")["code"] == 0
+    for _ in range(4):
+        team.post()
+    until("it is final", lambda: net.ask(team.gateway, "/v1/chains/fast/final/7?wait_ms=5000")["status"] == 200)
+    time.sleep(2)
+    restore(net, net.v)
+    all_halt(net)
+    each(Server.kill, net.v)
+
+    at = "--genesis", net.genesis, "--folder", meeting(net)
+    assert must_migrate(net, "prove", *at, team.gateway.data, "late.json") == dict(fast=7, late=1)
+    account, _ = revive(net, net.v[:3], "--absent", 1)
+    assert account["tips"]["fast"] == [7, team.taken[7]] and account["lacks_relay_blocks"], account
+    assert account["without_owner"] == account["without_rules"] == ["late"] and account["tips"]["late"][0] == 1
+    status = must_migrate(net, "status", *at)
+    assert status == dict(missing=[3], is_chosen=True, account=account), status
+    assert revive(net, net.v[3:])[0] == account
+
+    each(Server.start, net.v)
+    team.post()
+    eighth = "/v1/chains/fast/final/8?wait_ms=5000"
+    proof = until("it is final", lambda: net.ask(team.gateway, eighth)["got"].get("header"))
+    late = net.ask(net.v[3], "/v1/chains/late")["got"]
+    assert late["suspended"] and late["final"]["number"] == 1 and late["owner"] == net.keys["registrar"], late
+    # Their chunks went with the disks, and that is said without waiting.
+    assert net.ask(net.v[0], f"/v1/blocks/{team.taken[5]}/bundle")["status"] in (404, 410)
+    return bool(proof["parent"] == team.taken[7] and proof["head"] == team.heads[8] and is_sound(net))
+
+
+@case("landing")
+def revived_after_a_fork(net: Net) -> bool:
+    """Restored validators have finalized rivals. The longer history wins, and every block that loses is named."""
+    net.n = 4
+    net.found()
+    chains = dict(first=(3, 1), second=(1, 2))  # How many blocks each has before the restoring, and after it.
+    for chain in chains:
+        net.register(chain)
+    back_up(net)
+
+    def history(era: int) -> dict[str, list[str]]:
+        (net.folder / "bundle").write_bytes(bytes([0, 0, era]))
+        submit = lambda chain: net.cli("submit", chain, "bundle", "--key", "a.key", "--proof", f"{chain}-{era}.json")  # noqa: E731
+        return {chain: [submit(chain)["got"]["id"] for _ in range(counts[era])] for chain, counts in chains.items()}
+
+    before = history(0)
+    restore(net, net.v)
+    assert all(it.whole() for it in net.v)
+    after = history(1)
+    each(Server.kill, net.v)
+    must_migrate(net, "prove", "--genesis", net.genesis, "--folder", meeting(net), "first-0.json", "second-0.json")
+    account, _ = revive(net, net.v)
+    assert account["tips"] == dict(first=[3, before["first"][2]], second=[2, after["second"][1]]), account
+    assert account["reverted"] == [["first", 1, after["first"][0]], ["second", 1, before["second"][0]]], account
+    each(Server.start, net.v)
+    assert all(it.whole() for it in net.v)
+    assert net.ask(net.v[0], "/v1/chains/first/final/1")["status"] in (404, 410), "a block that lost is called final"
+    assert net.ask(net.v[0], "/v1/chains/second/final/1")["got"]["ruling"]["block"] == after["second"][0]
+    return bool(net.cli("submit", "first", "bundle", "--key", "a.key")["got"]["number"] == 4)
+
+
+def refusal_to_start(config: object) -> str:
+    done = subprocess.run([LATTICE, "validator", "--config", str(config)], capture_output=True, text=True, timeout=20)
+    assert done.returncode, done
+    return done.stderr
+
+
+@case("landing")
+def a_reviver_never_returns(net: Net) -> bool:
+    """A key may return to its epoch until it has voted for a successor, and a second revival works too."""
+    net.n = 4
+    net.found()
+    team, first = Team(net, "fast", 300, 1000).start(), net.v[0]
+    config, joining = first.home / "config.toml", ("--folder", meeting(net))
+    assert "stop the validator first" in migrate(net, "join", "--config", config, *joining).stderr
+    shutil.copy(config, first.home / "spare.toml")
+    first.kill()
+    try:
+        raise AssertionError(migrate(net, "join", "--config", config, *joining, life_s=3))
+    except subprocess.TimeoutExpired:
+        assert "lattice migrate" in refusal_to_start(config)
+        assert "has left" in refusal_to_start(first.home / "spare.toml")
+    must_migrate(net, "withdraw", "--config", config)
+    first.start()
+    assert first.whole()
+
+    for folder in ("revival", "again"):
+        team.moves_within(30)
+        each(Server.kill, net.v)
+        net.v[3].wipe()
+        revive(net, net.v, folder=folder, crashing=2)
+        each(Server.start, net.v)
+    assert "has left" in refusal_to_start(first.home / "spare.toml")
+    assert "never vote" in migrate(net, "withdraw", "--config", first.home / "spare.toml").stderr
+    team.moves_within(30)
+    return have_kept_all(net, [team], net.v, 10)
+
+
+@case("alone")
+def forty_of_a_hundred(net: Net) -> bool:
+    """Forty of 100 validators lose their disks at once, under load."""
+    net.n, net.checkers = 100, 1
+    net.found(pace_ms=500)
+    teams = two_teams(net)
+    time.sleep(45)
+    lost = net.rng.sample(net.v, 40)
+    at_once(Server.kill, lost, 40), each(Server.wipe, lost), each(Server.start, lost)
+    time.sleep(10)
+    assert has_stopped(teams, 10) and all(team.final for team in teams), "the network has not stopped"
+
+    each(Server.kill, net.v)
+    began, (account, _) = time.monotonic(), revive(net, net.v)
+    print(f"the revival took {time.monotonic() - began:.1f} s")
+    assert not account["lacks_relay_blocks"] and not account["reverted"], account
+    each(Server.start, net.v)
+    teams[0].moves_within(90)
+    return have_kept_all(net, teams, net.v, 2)
