@@ -21,7 +21,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
         with:
-          # The carry-over is tested against the first release, which is built from its commit.
+          # Upgrades are tested against earlier releases, which are built from their commits.
           fetch-depth: 0
       - run: rustup component add clippy rustfmt
       - run: .ci/run ${{ contains('schedule workflow_dispatch', github.event_name) && 'long' || '' }}

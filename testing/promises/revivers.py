@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from net import LATTICE, TIED, Net, Server, at_once, rules
+from net import LATTICE, TIED, Net, Server, at_once, rules  # type: ignore[attr-defined]
 from postman import until
 
 REFUSED_FOR_GOOD = (400, 403, 404, 409, 410, 413, 422)
