@@ -97,6 +97,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
             Probe("/v1/chains/bank/voucher", '"chain":"'),
             Probe("/v1/chains/nobody/voucher", "null"),
         ],
+        "get /v1/chains/{name}/arrived": [Probe("/v1/chains/nobody/arrived", "no-record", 410)],
         "get /v1/chains/{name}/held": [Probe("/v1/chains/bank/held?after=1", "[]")],
         "get /v1/chains/{name}/inbox": [Probe("/v1/chains/shop/inbox?wait_ms=15000", '"waiting":1')],
         "get /v1/chains/{name}/outbox/{to}": [Probe("/v1/chains/bank/outbox/shop?after=0", "payment")],
@@ -122,7 +123,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
     for path in ["/healthz", "/readyz", "/metrics", "/openapi.json", *(f"/v1/{it}" for it in plain.split())]:
         table[f"get {path}"] = [Probe(path)]
     # What is signed reaches these through the gateways and the commands. No client goes by one refusal.
-    for route in ("hand-in", "hand-in/ahead", "candidates", "orders", "change", "change/discharge"):
+    for route in ("hand-in", "hand-in/ahead", "candidates", "orders", "change", "change/discharge", "relay/seal"):
         table[f"post /v1/{route}"] = [Probe(f"/v1/{route}", "bad-request", 400, b"junk\n")]
     return table, block
 

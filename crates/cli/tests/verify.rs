@@ -199,7 +199,8 @@ fn the_command_agrees_with_every_vector() {
             serde_json::from_value(case["edit"].clone()).unwrap();
         edit.inspect(|(at, length, new)| proof.replace_range(*at..at + length, new));
         std::fs::write(papers.folder.path().join("genesis"), genesis).unwrap();
-        let Output { status, stdout, .. } = papers.run(&[], proof);
+        let trust = case["trust_epoch"].as_u64().map(|epoch| format!("--trust-epoch={epoch}"));
+        let Output { status, stdout, .. } = papers.run(trust.as_deref().as_slice(), proof);
         let (code, printed) =
             case["block"].as_str().map_or((1, String::new()), |id| (0, format!("{id}\n")));
         assert_eq!((status.code(), stdout), (Some(code), printed.into()), "{}", case["name"]);

@@ -75,7 +75,7 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                 let answer = get(server, &path);
                 let expected = match &**template {
                     "/v1/admission" => 400,
-                    "/v1/mailboxes/{root}" => 410,
+                    "/v1/mailboxes/{root}" | "/v1/chains/{name}/arrived" => 410,
                     "/v1/untaken/{name}" | "/v1/untaken/{name}/copy" => 410,
                     "/v1/chains/{name}/untaken/{to}" => 410,
                     _ => 200,

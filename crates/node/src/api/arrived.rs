@@ -22,6 +22,11 @@ impl Api {
         let newest = self.newest.borrow().clone().ok_or_else(problems::not_synced)?;
         let seal = newest.finality_certificate.clone();
         let tip = newest.state.arrived_tip(self.validator.validator_set(), name, seal);
-        tip.ok_or_else(|| Code::Unavailable.because("no such chain has arrived in this open epoch"))
+        tip.ok_or_else(|| match newest.state.knows_of(name) && newest.state.moved_to().is_none() {
+            true => Code::NoRecord.because("no chain of that name has come from an earlier epoch"),
+            false => {
+                Code::Unavailable.because("the chain is not in this epoch now; see /v1/change")
+            }
+        })
     }
 }
