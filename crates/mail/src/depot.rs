@@ -98,16 +98,20 @@ impl Depot {
         }
     }
 
+    /// Leaves each receiver so many bytes of messages, and the hashes of its others.
+    pub fn keep_bytes(&mut self, most: usize) {
+        for backlog in self.backlogs.values_mut() {
+            backlog.keep_bytes(most);
+            backlog.keep_hashes(usize::MAX);
+        }
+    }
+
     /// Leaves `room` bytes of messages. Each backlog keeps its first ones, and at least a few hashes.
     pub fn trim(&mut self, room: usize) {
         for backlog in self.backlogs.values_mut() {
             backlog.keep_bytes(usize::MAX);
         }
-        let bytes = fair_share(self.backlogs.values().map(Backlog::bytes), room);
-        for backlog in self.backlogs.values_mut() {
-            backlog.keep_bytes(bytes);
-            backlog.keep_hashes(usize::MAX);
-        }
+        self.keep_bytes(fair_share(self.backlogs.values().map(Backlog::bytes), room));
         let hashes = self.backlogs.values().map(Backlog::hashes);
         let hashes = fair_share(hashes, room / HASH_SHARE / HASH_BYTES);
         for backlog in self.backlogs.values_mut().filter(|it| it.hashes() > hashes) {

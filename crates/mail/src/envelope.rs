@@ -208,6 +208,11 @@ impl Envelope {
         self.deeds.sent.keys()
     }
 
+    /// The block's messages to this chain.
+    pub fn sent(&self, to: &ChainName) -> &[Bytes] {
+        self.deeds.sent.get(to).map_or(&[], |payloads| &payloads.0)
+    }
+
     /// The receivers with which there has been no message yet.
     pub fn opens(&self) -> impl Iterator<Item = &ChainName> {
         self.receivers().filter(|to| {
@@ -282,11 +287,11 @@ impl Opened {
 
     /// All that this block sends to `to`, unless its mailbox has no such row.
     pub fn letter(&self, to: &ChainName, finality: Finality) -> Option<Letter> {
-        let Envelope { mailbox: parent, deeds, .. } = &self.envelope;
+        let parent = &self.envelope.mailbox;
         Some(Letter {
             source: self.mailbox.source(to, finality)?,
             before: parent.rows.get(to).map(|row| row.sent.clone()).unwrap_or_default(),
-            messages: deeds.sent.get(to).map(|payloads| payloads.0.clone()).unwrap_or_default(),
+            messages: self.envelope.sent(to).to_vec(),
             after: Vec::new(),
         })
     }

@@ -47,6 +47,15 @@ pub struct Letter {
     pub after: Vec<Digest>,
 }
 
+/// How far one sender's blocks have been read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    /// The last that was, if that is known.
+    pub block: Option<u64>,
+    /// The number of the next message that is wanted.
+    pub message: u64,
+}
+
 /// A letter cannot be made without one that holds the message with this number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lacks(pub u64);

@@ -17,6 +17,7 @@ mod log;
 mod mailbox;
 mod offer;
 mod pile;
+mod senders;
 mod silence;
 mod spares;
 
@@ -24,11 +25,12 @@ pub use backlog::Backlog;
 pub use depot::{Depot, keepers};
 pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
-pub use letter::{Lacks, Letter, MAX_IN_A_LETTER, Source};
+pub use letter::{Cursor, Lacks, Letter, MAX_IN_A_LETTER, Source};
 pub use log::Log;
 pub use mailbox::{Mailbox, Row};
 pub use offer::Offer;
 pub use pile::Pile;
+pub use senders::Senders;
 pub use silence::Silence;
 pub use spares::Spares;
 

@@ -78,6 +78,34 @@ impl Pile {
         Some(part)
     }
 
+    /// Keeps what is new in a verified letter from message `first` on, up to `most_bytes`, and its proof if
+    /// more can be taken with that. Gives what it has kept.
+    pub fn file(
+        &mut self,
+        letter: &Letter,
+        first: u64,
+        most_bytes: usize,
+        epochs: &RangeInclusive<u32>,
+    ) -> Vec<Arc<Letter>> {
+        let only_counts = letter.messages.is_empty() && self.lacks(first) == first;
+        if only_counts && letter.source.sent() >= self.sent() {
+            return vec![self.anchor.insert(letter.clone().into()).clone()];
+        }
+        let mut kept = Vec::from_iter(std::iter::from_fn(|| self.add(letter, first, most_bytes)));
+        kept.extend(self.anchor_by(letter, first, epochs));
+        kept
+    }
+
+    /// Takes a later anchor, unless a message that was lost since the last keeps it from proving as many.
+    pub fn renew(&mut self, anchor: Arc<Letter>, first: u64, epochs: &RangeInclusive<u32>) -> bool {
+        let (reach, old) = (self.reach(first, epochs), self.anchor.replace(anchor));
+        let is_as_good = self.reach(first, epochs) >= reach;
+        if !is_as_good {
+            self.anchor = old;
+        }
+        is_as_good
+    }
+
     /// Forgets the letters whose messages are all below `received`, and gives their first numbers.
     pub fn prune(&mut self, received: u64) -> Vec<u64> {
         self.anchor.take_if(|anchor| anchor.source.sent() <= received);

@@ -9,7 +9,7 @@ const LEAST_BYTES: usize = 4096;
 /// One sender's.
 #[derive(Debug, Default)]
 struct Letters {
-    /// By their first messages' numbers: where each ends, and its bytes.
+    /// By their first messages' numbers: where each ends, and its bytes. None lies within another.
     all: BTreeMap<u64, (u64, usize)>,
     bytes: usize,
 }
@@ -28,15 +28,40 @@ impl Spares {
         (message < *end).then_some(*first..*end)
     }
 
+    /// Those of the first letter with that message or a later one.
+    pub fn next(&self, from: &ChainName, least: u64) -> Option<Range<u64>> {
+        let later = || self.0.get(from)?.all.range(least..).next().map(|(first, it)| *first..it.0);
+        self.with(from, least).or_else(later)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = &ChainName> {
+        self.0.keys()
+    }
+
     /// A sender with less than an equal share always has.
     pub fn has_room(&self, from: &ChainName, room: usize) -> bool {
         self.bytes() < room || self.0.get(from).is_none_or(|it| it.bytes < room / self.0.len())
     }
 
-    pub fn add(&mut self, from: ChainName, numbers: Range<u64>, bytes: usize) {
+    /// Gives the letters that are needless now, since another has all their messages. It may be one itself.
+    pub fn add(
+        &mut self,
+        from: ChainName,
+        numbers: Range<u64>,
+        bytes: usize,
+    ) -> Vec<(ChainName, Range<u64>)> {
+        match self.with(&from, numbers.start) {
+            Some(held) if held == numbers => return Vec::new(),
+            Some(held) if held.end >= numbers.end => return vec![(from, numbers)],
+            _ => {}
+        }
+        let within = self.0.get(&from).into_iter().flat_map(|it| it.all.range(numbers.clone()));
+        let within = Vec::from_iter(within.filter(|it| it.1.0 <= numbers.end).map(|it| *it.0));
+        let needless = within.into_iter().filter_map(|first| self.remove(&from, first)).collect();
         let (letters, bytes) = (self.0.entry(from).or_default(), bytes.max(LEAST_BYTES));
-        let old = letters.all.insert(numbers.start, (numbers.end, bytes));
-        letters.bytes = letters.bytes + bytes - old.map_or(0, |it| it.1);
+        letters.all.insert(numbers.start, (numbers.end, bytes));
+        letters.bytes += bytes;
+        needless
     }
 
     pub fn remove(&mut self, from: &ChainName, first: u64) -> Option<(ChainName, Range<u64>)> {

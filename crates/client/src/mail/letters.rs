@@ -5,7 +5,7 @@
 
 use crate::{Client, Code, Error, blocking, sizes::Size, wire::Mailboxes};
 use futures::future::try_join_all;
-use lattice_mail::{Finality, Letter, Opened};
+use lattice_mail::{Cursor, Finality, Letter, Opened};
 use lattice_protocol::{ChainName, Digest, MAX_BUNDLE_BYTES, Proof, decode};
 use std::time::Duration;
 
@@ -16,15 +16,6 @@ const PROOF_BYTES: usize = 64 << 10;
 /// Another validator is asked for a letter after this long.
 const LETTER_TIMEOUT: Duration = Duration::from_millis(500);
 const REBUILT_BYTES_PER_MS: u32 = 4000;
-
-/// How far one sender's blocks have been read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cursor {
-    /// The last that was, if that is known.
-    pub block: Option<u64>,
-    /// The number of the next message that is wanted.
-    pub message: u64,
-}
 
 /// Where a message is among its sender's blocks.
 #[derive(Default)]

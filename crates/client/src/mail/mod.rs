@@ -8,7 +8,7 @@ mod prepare;
 mod renewal;
 mod untaken;
 
-pub use letters::Cursor;
+pub use lattice_mail::Cursor;
 pub use prepare::{Preparation, Prepared};
 pub use renewal::Shelf;
 

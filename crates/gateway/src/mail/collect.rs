@@ -195,18 +195,7 @@ impl Gateway {
         self.office.change(|held| {
             let first = held.mailbox.received(&from);
             let pile = held.piles.entry(from.clone()).or_default();
-            if letter.messages.is_empty()
-                && pile.lacks(first) == first
-                && letter.source.sent() >= pile.sent()
-            {
-                return trays.add(pile.anchor.insert(letter.into()).clone());
-            }
-            while let Some(part) = pile.add(&letter, first, most_bytes) {
-                trays.add(part);
-            }
-            if let Some(anchor) = pile.anchor_by(&letter, first, &epochs) {
-                trays.add(anchor);
-            }
+            pile.file(&letter, first, most_bytes, &epochs).into_iter().for_each(|it| trays.add(it));
         });
         self.write_letters(&from).await;
         if proven < end {

@@ -129,13 +129,9 @@ impl Gateway {
                 let epochs = self.epochs();
                 let is_fit = self.office.change(|held| {
                     let Some(pile) = held.piles.get_mut(&from) else { return true };
-                    let (reach, old) =
-                        (pile.reach(first, &epochs), pile.anchor.replace(anchor.into()));
-                    // A message that was lost since the last one may keep it from proving as many.
-                    if pile.reach(first, &epochs) < reach {
-                        pile.anchor = old;
-                    } else if let Some(anchor) = &pile.anchor {
-                        self.office.trays.add(anchor.clone());
+                    let anchor = Arc::new(anchor);
+                    if pile.renew(anchor.clone(), first, &epochs) {
+                        self.office.trays.add(anchor);
                     }
                     pile.is_fit(first, &epochs)
                 });

@@ -16,6 +16,7 @@ mod tally;
 mod trays;
 mod unproven;
 
+pub use lattice_mail::Senders;
 pub(super) use merge::{is_own_mail, merge_letters};
 pub(super) use store::OFFERED;
 
@@ -30,14 +31,13 @@ use lattice_http::{
     wire::{ChainInfo, Untaken},
 };
 use lattice_mail::{Mailbox, Offer, Pile, Spares};
-use lattice_protocol::{BadChainName, BlockId, ChainName, Digest, Header, Tip};
+use lattice_protocol::{BlockId, ChainName, Digest, Header, Tip};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
     ops::{Range, RangeInclusive},
     path::Path,
-    str::FromStr,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -51,40 +51,6 @@ const MAILBOXES: usize = 8;
 const CLOCK_LIFE: Duration = Duration::from_secs(2);
 /// A message on which the rules have failed is tried again after so long.
 const ASIDE_TIME: Duration = Duration::from_secs(30);
-
-/// The chains whose messages a gateway puts into blocks, which strangers must not fill.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Senders {
-    All,
-    Only(BTreeSet<ChainName>),
-}
-
-impl Default for Senders {
-    fn default() -> Self {
-        Self::Only(BTreeSet::new())
-    }
-}
-
-impl FromStr for Senders {
-    type Err = BadChainName;
-
-    fn from_str(names: &str) -> Result<Self, BadChainName> {
-        match names {
-            "all" => Ok(Self::All),
-            _ => names
-                .split_terminator(',')
-                .map(str::parse)
-                .collect::<Result<_, _>>()
-                .map(Self::Only),
-        }
-    }
-}
-
-impl Senders {
-    pub fn has(&self, name: &ChainName) -> bool {
-        !matches!(self, Self::Only(names) if !names.contains(name))
-    }
-}
 
 /// A message on which the rules have failed.
 #[derive(Clone)]

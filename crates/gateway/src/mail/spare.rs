@@ -110,13 +110,10 @@ impl Gateway {
             disk.write(&path, &bytes).map(|()| bytes.len())
         });
         let bytes = write.await.map_err(|_| disk_fails())?;
-        let pushed_out = {
-            let mut spares = self.office.spares.lock();
-            spares.add(from.clone(), numbers, bytes);
-            spares.make_room(ROOM)
-        };
+        let needless = self.office.spares.lock().add(from.clone(), numbers, bytes);
+        let pushed_out = self.office.spares.lock().make_room(ROOM);
         let has_fitted = pushed_out.iter().all(|it| it.0 != from);
-        self.remove_spares(pushed_out).await;
+        self.remove_spares([needless, pushed_out].concat()).await;
         Ok(has_fitted)
     }
 

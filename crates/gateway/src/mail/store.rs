@@ -158,7 +158,10 @@ impl Store {
                 Some((from.parse().ok()?, first.parse().ok()?..end.parse().ok()?))
             };
             if let Some((from, numbers)) = parts() {
-                all.add(from, numbers, fs::metadata(&path).map_err(at(&path))?.len() as usize);
+                let bytes = fs::metadata(&path).map_err(at(&path))?.len() as usize;
+                for (from, needless) in all.add(from, numbers, bytes) {
+                    disk.remove(&self.spare_path(&from, &needless))?;
+                }
             }
         }
         Ok(all)

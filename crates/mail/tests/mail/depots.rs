@@ -155,3 +155,15 @@ fn a_stranger_who_fills_the_spare_room_pushes_out_only_its_own_last_letters() {
     assert_eq!((spares.bytes(), spares.with(&chain(1), 1)), (room, Some(1..2)));
     assert_eq!(spares.prune(|from| u64::from(*from == chain(1))), [(chain(1), 0..1)]);
 }
+
+#[test]
+fn no_spare_letter_hides_another() {
+    let mut spares = Spares::default();
+    let mut add =
+        |numbers| Vec::from_iter(spares.add(chain(0), numbers, 1).into_iter().map(|it| it.1));
+    assert!([3..5, 3..5, 6..12, 20..21].map(&mut add).iter().all(Vec::is_empty));
+    assert_eq!([add(0..10), add(7..9), add(0..11)], [3..5, 7..9, 0..10].map(|it| vec![it]));
+    let found = [0, 5, 11, 12, 21].map(|least| spares.next(&chain(0), least));
+    assert_eq!(found, [Some(0..11), Some(0..11), Some(6..12), Some(20..21), None]);
+    assert_eq!(spares.bytes(), 3 * 4096);
+}
