@@ -70,8 +70,9 @@ Blocks, proofs and the relay state have not grown, and no block waits for any of
 
 ## What remains
 
-- Beyond the keepers' room, a message to a receiver without a running gateway has one copy, and the sender's archives. `only_copy` says so.
+- Beyond the keepers' room, a message to a receiver without a running gateway has one copy, and the sender's archives. So has a chain's message to itself. `only_copy` says so.
 - A message that once found no room is not fetched again when room comes free, even while its bundle lives.
 - A sender that sends to many dead chains leaves each only an equal share, which can push out messages that were kept.
 - With a third of 600 validators silent, about half of all senders have too few keepers left to deny a message. Readers then wait, and call nothing lost.
-- Keepers are not simulated. They run only in cases with real processes, and only among four validators, where all are keepers.
+- A gateway needs up to 256 MiB more of its disk, which any chain can make it use.
+- Keepers' rounds are not simulated, and no case has a lying keeper. Only false copies are tested, by changing each byte of one.

@@ -13,7 +13,7 @@ use lattice_http::{
     server::{Caller, Reads},
 };
 use lattice_mail::{Depot, Finality, Mailbox, Opened, keepers};
-use lattice_protocol::{BlockId, ChainName, Proof, window};
+use lattice_protocol::{BlockId, ChainName, ChainTag, Proof, window};
 use lattice_relay::Chain;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
@@ -124,22 +124,29 @@ impl Keeper {
         depot: &mut Depot,
     ) -> Result<(), Problem> {
         let chain = registered(&moment.height.state, name)?;
-        // Without it nothing can be proven, and the chain has stopped. What is kept stays.
+        // Without it, or the tip's proof, nothing can be proven, and what is kept stays as it is.
         let Some(mailbox) = self.mailbox(api, chain).await? else { return Ok(()) };
-        let receivers = mailbox.rows.keys().filter(|to| mailbox.sent(to) > 0);
-        if receivers.clone().next().is_none() {
-            return Ok(());
-        }
-        let tip = api.final_block(name, chain.finalized.number, Duration::ZERO).await?;
-        let (finality, mut outcome) = (finality(api, &moment.height, tip), Ok(()));
-        for to in receivers {
-            let source = || mailbox.source(to, finality.clone()).expect("it has that row");
+        let (mut counts, mut outcome) = (Vec::new(), Ok(()));
+        for to in mailbox.rows.keys().filter(|to| mailbox.sent(to) > 0) {
             match self.taken(api, moment, (name, to)).await {
-                Ok(taken) => depot.follow(to, source(), taken),
+                Ok(taken) => counts.push((to.clone(), taken)),
                 // One receiver must not hold up the others.
                 Err(problem) => outcome = Err(problem),
             }
         }
+        if counts.is_empty() {
+            return outcome;
+        }
+        let tip = api.final_block(name, chain.finalized.number, Duration::ZERO).await;
+        let Some(tip) = if_there(tip)? else { return outcome };
+        let finality = finality(api, &moment.height, tip);
+        change(depot, move |depot| {
+            for (to, taken) in counts {
+                let source = mailbox.source(&to, finality.clone()).expect("it has that row");
+                depot.follow(&to, source, taken);
+            }
+        })
+        .await;
         if read_back(api, (name, chain.finalized.number), depot).await? {
             api.depots.set(name, Duty::Missing);
             self.copy(api, name, depot).await?;
@@ -196,14 +203,15 @@ async fn read_back(
     (name, last): (&ChainName, u64),
     depot: &mut Depot,
 ) -> Result<bool, Problem> {
-    let (mut unsought, room) = (depot.unsought(), api.depots.room);
+    let (unsought, room) = (depot.unsought(), api.depots.room);
+    let mut tags = BTreeMap::from_iter(unsought.keys().map(|to| (to.clone(), to.tag())));
     let (mut has_a_gap, mut gone_in_a_row, mut bytes, mut outcome) = (false, 0, 0, Ok(()));
     for number in (1..=last).rev() {
         // Only blocks that were on their way together can expire out of order.
-        if unsought.is_empty() || gone_in_a_row > window(1) {
+        if tags.is_empty() || gone_in_a_row > window(1) {
             break;
         }
-        let letters = match if_there(letters(api, (name, number), &unsought).await) {
+        let letters = match if_there(letters(api, (name, number), &tags).await) {
             Ok(Some(letters)) => letters,
             failed => {
                 (has_a_gap, gone_in_a_row) = (true, gone_in_a_row + 1);
@@ -215,7 +223,7 @@ async fn read_back(
         for (to, letter) in &letters {
             bytes += letter.messages.iter().map(|it| it.len() + 64).sum::<usize>();
             if letter.numbers().start <= unsought[to] {
-                unsought.remove(to);
+                tags.remove(to);
                 if !has_a_gap {
                     depot.note_sought(to);
                 }
@@ -238,11 +246,11 @@ async fn read_back(
 async fn letters(
     api: &Api,
     (name, number): (&ChainName, u64),
-    receivers: &BTreeMap<ChainName, u64>,
+    receivers: &BTreeMap<ChainName, ChainTag>,
 ) -> Result<Vec<(ChainName, lattice_mail::Letter)>, Problem> {
     let proof = api.final_block(name, number, Duration::ZERO).await?;
     let tags = proof.header.mail.as_ref().map_or(&[][..], |mail| &mail.to);
-    if tags.is_empty() || !receivers.keys().any(|to| tags.contains(&to.tag())) {
+    if !receivers.values().any(|tag| tags.contains(tag)) {
         return Ok(Vec::new());
     }
     let (opened, finality) = (open(api, proof.ruling.block).await?, Finality::of_block(proof));
