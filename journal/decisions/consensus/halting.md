@@ -24,7 +24,7 @@ To remember every final id would grow for ever, and `min_height` lets a fork pas
 
 - A gateway writes two small files a second at most, while its tips change. A read of a chain whose tip is new waits for one synced write.
 - Each failed poll brings four posts of under 1 kB. A validator answers one from its archive, with no pairing.
-- About 500 lines.
+- About 640 lines.
 
 ## Wrong guesses
 

@@ -16,7 +16,7 @@
 - Each chain that has arrived adds a leaf to the state's tree: 900 for 600 among 300 chains. A network's first epoch has none.
 - An anchor is made for each request, with one read for each descendant. Those count against the caller's rate, as a history page's do. Clients of the library ask for none.
 - A client asks once for each chain's arrival tip, when it first meets an old proof of that chain.
-- About 350 lines of Rust, and 45 of JavaScript.
+- About 400 lines of Rust, and 45 of JavaScript.
 
 ## What is left
 
