@@ -99,11 +99,15 @@ impl Client {
         for signed in new.take_while(is_genuine) {
             let mut body = signed.body.clone();
             let member = self.validator_set().member(body.validator);
-            let is_refused = |api: &str| body.has_new_path(api) || !self.may_follow(&body.api);
+            let is_allowed = !self.lacks_consent(&body);
+            let is_refused =
+                |api: &str| !is_allowed || body.has_new_path(api) || !self.may_follow(&body.api);
             if let Some(member) = member.filter(|it| is_refused(&it.api)) {
                 body.api.clone_from(&member.api);
             }
-            if let Some(member) = member.filter(|_| !self.may_follow_in_mesh(&body.address)) {
+            if let Some(member) =
+                member.filter(|_| !(is_allowed && self.may_follow_in_mesh(&body.address)))
+            {
                 body.address.clone_from(&member.address);
             }
             let mut locations = self.0.locations.lock();
@@ -116,22 +120,41 @@ impl Client {
         }
     }
 
-    /// Whether a move to `api` is followed, as far as its spelling tells. It may block for a moment.
-    pub fn may_follow(&self, api: &str) -> bool {
+    fn reach(&self) -> Arc<Reach> {
         let new = || {
             let apis = self.validator_set().genesis().apis();
             Reach::new(apis.iter().flat_map(|it| Url::parse(it)).map(|it| host_of(&it)))
         };
-        let reach = self.0.locations.lock().reach.get_or_insert_with(new).clone();
-        Url::parse(api).is_ok_and(|url| Resolver::expect_within(&url, &reach))
+        self.0.locations.lock().reach.get_or_insert_with(new).clone()
+    }
+
+    fn mesh_reach(&self) -> Arc<Reach> {
+        let members = self.validator_set().genesis().validators.iter();
+        let new = || Reach::new(members.map(|it| it.address.clone()));
+        self.0.locations.lock().mesh_reach.get_or_insert_with(new).clone()
+    }
+
+    /// Whether a move to `api` is followed, as far as its spelling tells. It may block for a moment.
+    pub fn may_follow(&self, api: &str) -> bool {
+        Url::parse(api).is_ok_and(|url| Resolver::expect_within(&url, &self.reach()))
     }
 
     /// The same for the `address` at which validators call each other.
     pub fn may_follow_in_mesh(&self, address: &str) -> bool {
-        let members = self.validator_set().genesis().validators.iter();
-        let new = || Reach::new(members.map(|it| it.address.clone()));
-        let reach = self.0.locations.lock().mesh_reach.get_or_insert_with(new).clone();
-        spelled_ip(address).is_none_or(|ip| reach.has(ip))
+        spelled_ip(address).is_none_or(|ip| self.mesh_reach().has(ip))
+    }
+
+    /// Whether a move needs the registrar's consent, and has none. It may block for a moment. Earlier
+    /// releases knew no consent, so their epochs' moves are followed as they were.
+    pub fn lacks_consent(&self, new: &Location) -> bool {
+        let validator_set = self.validator_set();
+        let Some(own) = validator_set.member(new.validator) else { return false };
+        let [own_api, api] = [&own.api, &new.api]
+            .map(|it| Url::parse(it).map(|it| host_of(&it)).unwrap_or_default());
+        !validator_set.is_old()
+            && (self.reach().needs_consent(&own_api, &api)
+                || self.mesh_reach().needs_consent(&own.address, &new.address))
+            && !new.has_consent(validator_set)
     }
 
     /// The same validators, with those who have moved where a third and one's genesis files have them.
@@ -177,7 +200,13 @@ fn a_mover_chooses_no_path_and_clients_that_are_apart_follow_together() {
     let client = Client::new(net.validator_set.at([reviewed].into_iter()));
     let apart = client.apart();
     let follow = |number, api: &str| {
-        let place = Location { validator: 1, number, address: "b:1".into(), api: api.into() };
+        let place = Location {
+            validator: 1,
+            number,
+            address: "b:1".into(),
+            api: api.into(),
+            consent: None,
+        };
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
         apart.request(reqwest::Method::POST, 1, "/v1/hand-in").build().unwrap().url().to_string()
     };
@@ -196,11 +225,38 @@ fn a_mover_in_a_public_network_has_nobody_call_their_own_machine() {
     let client = Client::new(net.validator_set.at((0..4).map(public)));
     for (number, host) in (1..).zip(["127.0.0.1", "0x7f.1", "[::ffff:127.0.0.1]", "localhost"]) {
         let api = format!("http://{host}:8080");
-        let place = Location { validator: 1, number, address: "b:1".into(), api };
+        let place = Location { validator: 1, number, address: "b:1".into(), api, consent: None };
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
         let request = client.request(reqwest::Method::GET, 1, "/healthz").build().unwrap();
         assert_eq!(request.url().as_str(), "http://203.0.113.1/healthz");
     }
+}
+
+/// Bug 880. Nothing is sent to these addresses.
+#[cfg(test)]
+#[test]
+fn a_mover_in_a_private_network_leads_to_another_host_only_with_the_registrars_consent() {
+    use lattice_protocol::{decode, encode};
+    let net = lattice_relay::testing::Net::new(4, 0);
+    let place = |host: &str| (format!("{host}:1"), format!("http://{host}"));
+    let set = net.validator_set.at((0..4).map(|at| (at, place(&format!("10.0.0.{at}")))));
+    let (client, (address, api)) = (Client::new(set.clone()), place("10.0.0.99"));
+    let wish = Location::new(1, 0, address, api);
+    let follow = |number, consent| {
+        let signed =
+            Signed::new(&set, &net.identity(1), Location { number, consent, ..wish.clone() });
+        client.note_locations(vec![decode(&encode(&signed)).unwrap()]);
+        let member = client.at_known_locations().member(1).unwrap().clone();
+        (member.address, member.api)
+    };
+    let others = Location { validator: 2, ..wish.clone() }.consent_by(&set, &net.registrar);
+    let elsewhere =
+        Location { api: place("10.0.0.98").1, ..wish.clone() }.consent_by(&set, &net.registrar);
+    let own = wish.consent_by(&set, &net.identity(1));
+    for (number, consent) in (1..).zip([None, Some(others), Some(elsewhere), Some(own)]) {
+        assert_eq!(follow(number, consent), place("10.0.0.1"));
+    }
+    assert_eq!(follow(9, Some(wish.consent_by(&set, &net.registrar))), place("10.0.0.99"));
 }
 
 /// Bug 1644.
@@ -214,7 +270,13 @@ fn a_saved_genesis_has_no_mesh_address_that_validators_would_not_follow() {
     for (number, address) in
         (1..).zip(["127.0.0.1:1", "localhost:1", "10.0.0.1:1", "203.0.113.2:1"])
     {
-        let place = Location { validator: 1, number, address: address.into(), api: api.into() };
+        let place = Location {
+            validator: 1,
+            number,
+            address: address.into(),
+            api: api.into(),
+            consent: None,
+        };
         client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
         let saved = client.at_known_locations();
         assert_eq!(saved.member(1).unwrap().address, if number < 4 { first } else { address });
@@ -234,7 +296,8 @@ async fn another_service_to_which_a_liar_has_moved_gets_no_post() {
     tokio::spawn(lattice_http::server::serve(listener, axum::Router::new().fallback(service)));
     let local = |at| (at, ("127.0.0.1:1".into(), format!("{api}/{at}")));
     let client = Client::new(net.validator_set.at((0..4).map(local)));
-    let place = Location { validator: 1, number: 1, address: "127.0.0.1:1".into(), api };
+    let place =
+        Location { validator: 1, number: 1, address: "127.0.0.1:1".into(), api, consent: None };
     client.note_locations(vec![Signed::new(&net.validator_set, &net.identity(1), place)]);
     _ = client.post(1, "/v1/orders", &"a command").await;
     assert_eq!(Vec::from_iter(methods.try_iter()), [Method::GET]);

@@ -1,10 +1,11 @@
 //! Where a validator may move to. Nobody reviews a move, so it must not lead others to their own
-//! machine or their private network, unless that is where the validators are anyway.
+//! machine or their private network, unless the validators are there anyway. Even then, another
+//! host of a private network takes the registrar's consent.
 
 use crate::{Address, LookUp, system};
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::{Arc, LazyLock},
     thread,
     time::{Duration, Instant},
@@ -88,6 +89,20 @@ impl Reach {
         is_usual()
     }
 
+    /// Whether a validator that was reviewed at `own` needs the registrar's consent to move to `new`. It
+    /// does if an honest one is in a private network, and `new` may be another host there. Any name may.
+    /// This can block as [`Self::has`] does.
+    pub fn needs_consent(&self, own: &str, new: &str) -> bool {
+        let [own_host, host] =
+            [own, new].map(|it| it.rsplit_once(':').map_or(it, |(host, _)| host));
+        let is_public = new.parse().is_ok_and(|it: SocketAddr| Scope::of(it.ip()) == Scope::Public);
+        let is_private =
+            |it: &&Address| it.known().into_iter().any(|ip| Scope::of(ip) == Scope::Private);
+        !(is_public || host.eq_ignore_ascii_case(own_host))
+            && self.has(Ipv4Addr::new(10, 0, 0, 0).into())
+            && 3 * self.reviewed.iter().filter(is_private).count() > self.reviewed.len()
+    }
+
     /// Looks up the reviewed names that are unknown, unless that was done lately. Returns when it was.
     fn ask(&self) -> Instant {
         let mut asked = self.asked.lock();
@@ -146,10 +161,21 @@ async fn a_move_leads_no_nearer_than_over_a_third_of_the_validators_are() {
     }
 }
 
+/// Bug 880.
 #[cfg(test)]
 #[test]
-#[should_panic(expected = "another private service")] // Open bug 880.
-fn a_move_in_a_private_network_leads_to_no_other_service() {
-    let reach = Reach::new((1..5).map(|host| format!("10.0.0.{host}:1")));
-    assert!(!reach.has([192, 168, 0, 1].into()), "it can lead to another private service");
+fn a_move_in_a_private_network_leads_to_no_other_service_without_consent() {
+    let among = |hosts: [&str; 4]| Reach::new(hosts.map(|host| format!("{host}:1")));
+    let (private, public, local) = ("10.0.0.1", "203.0.113.1", "127.0.0.1");
+    let moves =
+        ["192.168.0.1:1", "10.0.0.2:1", "[fd00::1]:1", "any.name:1", "10.0.0.1:2", "203.0.113.9:1"];
+    let needs = |reach: Arc<Reach>| moves.map(|new| reach.needs_consent("10.0.0.1:1", new));
+    assert_eq!(
+        needs(among([private, private, private, public])),
+        [true, true, true, true, false, false]
+    );
+    // The first refuses private places outright, and in the second a liar is on that machine anyway.
+    for others in [public, local] {
+        assert_eq!(needs(among([private, others, others, others])), [false; 6]);
+    }
 }

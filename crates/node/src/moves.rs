@@ -45,12 +45,19 @@ impl Config {
 pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config) -> Infallible {
     let members = &validator.validator_set().genesis().validators;
     let reach = lattice_names::Reach::new(members.iter().map(|it| it.address.clone()));
+    let judge = Client::new(validator.validator_set().clone());
     let (mut numbers, mut is_written) = (BTreeMap::new(), true);
     loop {
         for (peer, Signed { body, .. }) in validator.state().locations() {
             if numbers.insert(*peer, body.number) < Some(body.number) {
                 is_written = false;
-                if !config.peers.contains_key(peer) {
+                let (judge, place) = (judge.clone(), body.clone());
+                if blocking(move || judge.lacks_consent(&place)).await {
+                    tracing::warn!(
+                        peer,
+                        "a move lacks the registrar's consent, and is not followed"
+                    );
+                } else if !config.peers.contains_key(peer) {
                     tracing::info!(peer, address = body.address, "a validator has moved");
                     mesh.readdress(*peer, reach.confine(body.address.clone()));
                 }

@@ -1,24 +1,19 @@
 //! A validator's signed word on where it is, which replaces that of the genesis.
 
-use crate::{ByValidator, Digest, Statement, ValidatorIndex};
+use crate::{
+    ByValidator, Digest, KeySigned, Signature, SigningKey, Statement, ValidatorIndex, ValidatorSet,
+};
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::io;
 
 /// In one epoch. Each makes everybody look a name up, and remember it.
 pub const MAX_MOVES: u16 = 100;
 const MOST_BYTES: usize = 255;
+/// In a number's encoding, that a consent follows. So the moves of earlier epochs keep their signatures.
+const HAS_CONSENT: u16 = 1 << 15;
 
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    BorshSchema,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSchema, Serialize, Deserialize)]
 pub struct Location {
     pub validator: ValidatorIndex,
     /// It must be above that of the validator's last, so that nobody can replay an old one.
@@ -27,9 +22,63 @@ pub struct Location {
     pub address: String,
     /// The URL of its HTTP API.
     pub api: String,
+    /// The registrar's signature on all but the number. See [`Self::has_consent`].
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consent: Option<Signature>,
+}
+
+impl BorshSerialize for Location {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let number = self.number.min(!HAS_CONSENT) | self.consent.map_or(0, |_| HAS_CONSENT);
+        BorshSerialize::serialize(&(self.validator, number, &self.address, &self.api), writer)?;
+        self.consent.map_or(Ok(()), |consent| BorshSerialize::serialize(&consent, writer))
+    }
+}
+
+impl BorshDeserialize for Location {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (validator, number, address, api): (_, u16, _, _) = <_>::deserialize_reader(reader)?;
+        let consent = (number & HAS_CONSENT != 0).then(|| <_>::deserialize_reader(reader));
+        Ok(Self {
+            validator,
+            number: number & !HAS_CONSENT,
+            address,
+            api,
+            consent: consent.transpose()?,
+        })
+    }
+}
+
+#[derive(BorshSerialize)]
+struct Consent<'a>(ValidatorIndex, &'a str, &'a str);
+
+impl Statement for Consent<'_> {
+    const KIND: &'static str = "consent";
 }
 
 impl Location {
+    pub fn new(validator: ValidatorIndex, number: u16, address: String, api: String) -> Self {
+        Self { validator, number, address, api, consent: None }
+    }
+
+    fn place(&self) -> Consent<'_> {
+        Consent(self.validator, &self.address, &self.api)
+    }
+
+    pub fn consent_by(&self, validator_set: &ValidatorSet, registrar: &SigningKey) -> Signature {
+        KeySigned::new(validator_set, registrar, self.place()).signature
+    }
+
+    /// Whether the registrar has reviewed this place. In a private network nothing else tells a
+    /// validator's new host from another service, at which a liar would aim everybody's requests.
+    pub fn has_consent(&self, validator_set: &ValidatorSet) -> bool {
+        let (body, key) = (self.place(), validator_set.genesis().registrar);
+        self.consent.is_some_and(|signature| {
+            KeySigned { body, key, signature }.check(validator_set).is_ok()
+        })
+    }
+
     /// Tells two lists apart. A sum of the numbers would not do, since a liar can sign its own as high as it likes.
     pub fn digest_of<'a>(all: impl IntoIterator<Item = &'a Self>) -> Digest {
         Digest::of(

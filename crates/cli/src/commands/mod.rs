@@ -23,6 +23,7 @@ mod caps;
 mod ceremony;
 mod chain;
 mod change;
+mod consent;
 mod devnet;
 mod doctor;
 mod drill;
@@ -62,4 +63,5 @@ commands! {
     Change => change,
     Move => relocate,
     Migrate => migrate,
+    Consent => consent,
 }

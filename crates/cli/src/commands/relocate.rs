@@ -5,7 +5,7 @@ use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
 use lattice_node::{Config, Identity, read_genesis};
-use lattice_protocol::{Change, Location, MAX_MOVES, Signed};
+use lattice_protocol::{Change, Location, MAX_MOVES, Signature, Signed};
 use lattice_relay::Rejection;
 use std::{path::PathBuf, time::Duration};
 
@@ -23,6 +23,9 @@ pub struct Args {
     /// Where clients will reach its API
     #[arg(long, value_name = "URL", value_parser = url)]
     api: String,
+    /// What the registrar's `lattice consent` has printed. Another host of a private network needs it
+    #[arg(long, value_name = "HEX")]
+    consent: Option<Signature>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -34,8 +37,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "no URL of the genesis has HTTPS, so clients load no certificates; that takes a change of \
          the validators"
     );
-    let wish =
-        Location { validator: identity.me, number: 1, address: args.validator, api: args.api };
+    let wish = Location {
+        validator: identity.me,
+        number: 1,
+        address: args.validator,
+        api: args.api,
+        consent: args.consent,
+    };
     let reviewed = &identity.validator_set.genesis().validators[usize::from(identity.me)].api;
     ensure!(
         !wish.has_new_path(reviewed),
@@ -47,6 +55,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         is_followed(&client, &wish),
         "nobody would follow a move to an address that is more local than this network's; that \
          takes a change of the validators"
+    );
+    ensure!(
+        !client.lacks_consent(&wish),
+        "in a private network nobody follows a move to another host without the registrar's consent; \
+         give --consent what this prints for the registrar: lattice consent {} --validator {} --api {} \
+         --key registrar.key --genesis FILE, with the genesis of epoch {}",
+        wish.validator,
+        wish.address,
+        wish.api,
+        identity.validator_set.epoch()
     );
     let filing = telling_outages(&client, file(&client, &identity, wish));
     let filing = waiting(|| "waiting for the relay chain".into(), filing);
@@ -112,7 +130,7 @@ fn a_private_mesh_with_public_apis_allows_a_move_within_the_mesh() {
     let client = Client::new(ValidatorSet::new(founded.genesis).unwrap());
     let allows = |address: &str, api: &str| {
         let (address, api) = (format!("{address}:7400"), format!("http://{api}:7480"));
-        is_followed(&client, &Location { validator: 0, number: 1, address, api })
+        is_followed(&client, &Location { validator: 0, number: 1, address, api, consent: None })
     };
     assert!(allows("10.0.1.1", "11.0.1.1"));
     assert!(!allows("127.0.0.1", "11.0.1.1") && !allows("10.0.1.1", "10.0.1.1"));

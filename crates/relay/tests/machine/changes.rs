@@ -516,6 +516,7 @@ fn only_a_validators_own_newer_and_plain_place_counts_also_in_a_closed_epoch() {
         number,
         address: address.into(),
         api: api.into(),
+        consent: None,
     };
     let signed = |net: &Net, signer, place| {
         Entry::from(Change::Move(Signed::new(&net.validator_set, &net.identity(signer), place)))

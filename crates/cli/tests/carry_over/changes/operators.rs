@@ -194,7 +194,7 @@ fn expect_late_messages_to_be_stale(moves: u16) {
         site.run(&stay.replace("--validator 127.0.0.1", "--validator localhost"));
     }
     let api = format!("http://127.0.0.1:{}", free_turns());
-    let late = Location { validator: me, number: moves + 1, address, api };
+    let late = Location { validator: me, number: moves + 1, address, api, consent: None };
     let moved = code(Change::Move(Signed::new(&validator_set, &key, late)));
     assert_eq!(
         [endorsed, moved],
