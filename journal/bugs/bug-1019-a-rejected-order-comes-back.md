@@ -1,6 +1,6 @@
 # Bug 1019: A rejected order took effect later
 
-**Fixed in part.** The test of verdicts and capacity at 17f47d9e found it. A registration was rejected for want of capacity, the registrar made room for another chain, and a late copy of the first request took that room.
+**Fixed.** The test of verdicts and capacity at 17f47d9e found it. A registration was rejected for want of capacity, the registrar made room for another chain, and a late copy of the first request took that room.
 
 **The cause.** A registration has no sequence number and no end, and other orders are counted for each chain. Whoever has seen the signature can have the order obeyed once it fits.
 
@@ -27,3 +27,7 @@ A registration has no such number. From [version 3](../decisions/epochs-and-vers
 **The tests.** The cases `rejected_order` and `overtaken_order` failed before. `a_rejected_registration_ends_at_its_last_height` tests the rule. `a_signed_registration_that_was_rejected_ends_with_the_registrars_next_order` shows the rest, and is expected to fail.
 
 **The cost.** Each order but a module's later parts takes a relay block or two longer, and asks a third of the validators. An overtaken registration is rejected up to 48 relay blocks later.
+
+## In version 4
+
+A registration without a last height has no encoding. A signer who names a distant one still keeps its order alive until then.

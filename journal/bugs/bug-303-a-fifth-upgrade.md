@@ -1,6 +1,6 @@
 # Bug 303: A fifth upgrade drops a block that is still queued
 
-**Fixed in part.** A chain keeps four sets of [outgoing rules](bug-217-an-upgrade-drops-a-block.md). A fifth order that overtakes one queued block succeeded without a word, and the block was `dropped`, although `chain upgrade --help` said that none is. So did one for which the quota had no room. It was seen on real processes.
+**Fixed.** A chain keeps four sets of [outgoing rules](bug-217-an-upgrade-drops-a-block.md). A fifth order that overtakes one queued block succeeded without a word, and the block was `dropped`, although `chain upgrade --help` said that none is. So did one for which the quota had no room. It was seen on real processes.
 
 The state must stay bounded, so a larger number only moves the fault. Refusing the fifth order would stop an idle chain's owner, since the relay chain cannot see that the queue is empty.
 
@@ -35,3 +35,7 @@ A part of a module names no block, so its owner makes room first, by an upgrade 
 
 **What is left.** A cut of `--cpu-ms` acts at once, and drops a queued block that is too slow for it. Time is what the registrar shares out, and no header names it with its rules.
 To spare a queue, an idle chain would have to keep its old time reserved for good, and the registrar could never take it back. The case `cut_time_spares_a_queue` is expected to fail.
+
+## In version 4
+
+The sets of outgoing rules gave way to [plain terms](../decisions/rules/terms-and-next.md), whose hash covers the time too. The cases are `faster_chain_keeps_queue`, `cut_time_spares_a_queue` and `overwritten_upgrade`.

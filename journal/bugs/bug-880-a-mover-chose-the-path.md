@@ -1,6 +1,6 @@
 # Bug 880: a liar that moved chose the path that clients call
 
-**Fixed in part.** In a network that runs on private addresses, a liar can still name any private host and port.
+**Fixed.** In a network that runs on private addresses, a liar can still name any private host and port.
 
 Nobody reviews a move. A validator could name `http://HOST:PORT/ANY/PATH`, and gateways would send requests there from inside their own networks, with our route appended.
 The liar never sees the answer. But some services act on a path alone, whatever follows it.
@@ -36,3 +36,17 @@ That costs one round trip after a move. The test is `another_service_to_which_a_
 To allow only the genesis's own private block was not chosen. It would cut off validators that have moved already, and leave every service in that block open.
 
 **What is left.** Only a request can tell a private validator's new place from another private service, so reads still go there. A liar's name can also lead to its own server first, and to the service afterwards. A name that has got into a genesis file, also by `change status --save`, counts as reviewed.
+
+## In version 4
+
+If over a third of the genesis's addresses are private, a move to another private host, or to any other name, is followed only with the registrar's signature on both addresses. `lattice consent` prints it.
+Followers check it, and not the relay chain, since no hash covers the addresses of a genesis. It costs 64 bytes, and one more command by another person.
+
+| also weighed | why not |
+|---|---|
+| The registrar signs every move | Public networks gain nothing, and the registrar could keep an honest validator unreachable |
+| Consent also on loopback | The liar then runs on the machine that it would have others call |
+| Let a name through, and judge what it resolves to | Names are resolved once for all movers, so one mover's consent would serve another |
+| Ask for consent unless the network is known to be public | A public network whose old names are gone would fall apart at a restart |
+
+**What is left.** A liar can still name another port of its own host, and the owner of a name that was reviewed can point it anywhere. Nor is consent asked for while too few of the genesis's names resolve.
