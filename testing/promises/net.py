@@ -267,6 +267,8 @@ class Server:
 
 
 class Net:
+    machines: tuple[object, ...] = AMPLE
+
     def __init__(self, folder, act, validators=7, retention_s=86400, seed=1, checkers=2):
         self.folder, self.rng, self.n = folder, random.Random(f"{act} {seed}"), validators
         self.retention_s, self.act, self.seed, self.checkers = retention_s, act, seed, checkers

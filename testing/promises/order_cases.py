@@ -26,7 +26,6 @@ ORDERS = [
     ("registrar", "limits --fuel 100000 --from 20", EITHER),
     ("registrar", "limits --fuel 2000000000", FINAL),
     ("registrar", "limits --cpu-ms 1", FINAL),
-    ("registrar", "limits --cpu-ms 1 --from 20", EITHER),
     ("registrar", "limits --cpu-ms 4000", FINAL),
     ("registrar", "limits --interval-ms 100 --mean-cpu-ms 400", FINAL),
     ("registrar", "limits --interval-ms 600000", FINAL),

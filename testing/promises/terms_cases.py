@@ -3,7 +3,6 @@
 import collections
 import http.client
 import json
-import re
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,20 +23,17 @@ def shown(net: Net, chain: str = "a") -> Any:
 
 @case("landing")
 def faster_chain_keeps_queue(net: Net) -> bool:
-    """A shorter interval leaves the time alone, drops no block that got 200, and says what would fit (bug 303)."""
-    net.n = 4
+    """A shorter interval leaves the time alone, and drops no block that got 200 (bug 303)."""
+    net.n, net.machines = 4, ()  # The default ones, where the command once cut the time to leave room.
     net.found()
     bundle = taking(net, 550)  # Within the default 800 ms.
     net.register("a", module=str(MODULE), interval_ms=6000)
-    before, gateway = shown(net)["allowance"], net.gateway("a")
+    gateway = net.gateway("a")
     ids = queue_up(net, gateway, bundle, 18)
     faster = ("chain", "limits", "a", "--interval-ms", 250, "--key", "registrar.key")
     done = net.cli(*faster)
     print(f"the order exits with {done['code']}, and says: {done['said']}")
-    if done["code"] != 0:
-        assert shown(net)["allowance"] == before
-        means = re.findall(r"would fit with `(--mean[^`]*)`", done["said"])[0].split()
-        assert net.cli(*faster, *means)["code"] == 0
+    assert done["code"] == 0
     after = shown(net)["allowance"]
     print(after, dict(stages := ends(net, gateway, ids)))
     return stages == {"final": 18} and (after["interval_ms"], after["reservation"]["cpu_ms"]) == (250, 800)
@@ -73,7 +69,7 @@ class Events:
 
 @case("landing")
 def producer_with_state(net: Net) -> bool:
-    """A default upgrade stops no producer that computes its own heads. It hears of it, and chooses when to switch."""
+    """A default upgrade stops no producer that computes its heads. It hears of it, and chooses when to switch."""
     net.n = 4
     net.found()
     net.register("a")
@@ -98,17 +94,24 @@ def producer_with_state(net: Net) -> bool:
     (net.folder / "bundle").write_bytes(BUNDLE)
     foretold = net.cli(*upgrade, "--dry-run")["got"]
     checked = json.loads(net.must("chain", "check", net.module(2), "bundle", "--cpu-ms", first["cpu_ms"], "--json"))
-    assert (checked["rules"], checked["module"]) == (foretold["rules"], foretold["module"]) and shown(net)["rules"] == old
+    assert (checked["rules"], checked["module"]) == (foretold["rules"], foretold["module"])
+    assert shown(net)["rules"] == old
     assert net.cli(*upgrade)["code"] == 0
     assert all(stream.hashes() == [old, foretold["rules"]] for stream in streams)
     assert Events(net, gateway, "rules=true", {"Last-Event-ID": "1"}).hashes() == [old, foretold["rules"]]
 
     net.step("it keeps to the old rules for longer than a queue, by their head, their hash or their module")
     assert {rules_of(1, query) for query in ("", f"&rules={old}", f"&rules={first['module']}")} == {old}
-    for _ in range(200):
+
+    def is_queued() -> bool:
         head = rules.head(tip["head"], RECIPE, 1)
-        query = f"parent={tip['id']}&head={head}&rules={old}"
-        tip.update(until("there is room", lambda query=query: (it := post(net, gateway, BUNDLE, query))[0] == 200 and it[1]))  # type: ignore[misc]
+        status, got = post(net, gateway, BUNDLE, f"parent={tip['id']}&head={head}&rules={old}")
+        tip.update(got if status == 200 else {})
+        return status == 200
+
+    for _ in range(200):
+        until("there is room", is_queued)
+    until("the queue is final", lambda: shown(net)["final"]["id"] == tip["id"], 60)
     assert rules_of(1) == old
     status, unknown = produce(1, f"&rules={'ab' * 32}")
     assert (status, unknown["code"]) == (409, "wrong-rules") and foretold["rules"] in unknown["detail"], unknown
@@ -122,12 +125,13 @@ def producer_with_state(net: Net) -> bool:
     while int(plain.read("final")["id"]) < int(tip["number"]):
         pass
     streams[0].read("final")
-    return {it["event"] for it in plain.all} == {"final"} and not any("id" in it for it in streams[0].all if it["event"] == "rules")
+    assert not any("id" in it for it in streams[0].all if it["event"] == "rules")
+    return {it["event"] for it in plain.all} == {"final"}
 
 
 @case("landing")
 def overwritten_upgrade(net: Net) -> bool:
-    """Upgrades overtake posts that wait for the chain's rate. A post under overwritten rules never gets 200 (bug 303)."""
+    """Upgrades overtake posts that wait for the rate. One under overwritten rules never gets 200 (bug 303)."""
     net.n = 4
     net.found()
     net.register("a", "--burst", 1, interval_ms=9000)
