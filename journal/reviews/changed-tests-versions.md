@@ -15,3 +15,6 @@ The program no longer runs versions 2 and 3, so a test of what only they did has
 | `a_change_completes_while_half_of_each_epoch_run_version_2`, and the case `upgrade` | Releases no longer mix within an epoch | `upgrade_from_2` and `_3` check all that `upgrade` did across the change, and `retire_from_2` and `_3` the retirement |
 | The case `second_cut` | It founded version 2 | The same orders under version 4 |
 | `golden/protocol-3.txt` | One version | Its steps are in `protocol.txt`. `golden/release-2` and `release-3` pin the old formats |
+| `a_validator_that_a_quorum_needs_crosses_a_long_run_of_skipped_views` | Its seed had put the silent validator's turn after the crossing. Under version 4 it led next, which added a whole deadline: 19.2 s, with a limit of 15 | The plan now silences it just after its turn. The limit and the seed stay |
+| `quick_liars_do_not_keep_the_patience_…` (open bug 741) | Under version 4 its one seed loses 6 views, which passes. Eight seeds lose 6 to 9 | It asks the same of 16 seeds, and still fails |
+| The consensus tests that register a chain | None can be registered before the first beacon | They make that beacon first |

@@ -123,7 +123,9 @@ fn a_validator_that_a_quorum_needs_crosses_a_long_run_of_skipped_views() {
                 if About::read(&vote).is_some_and(|about| about.kind != Kind::Nullify));
             (lane != Lane::Engine || !endorses).then_some(message)
         });
-        while net.last_signed(0) < VIEWS {
+        // The deadline is long by now, and a silent leader would add a whole one to the crossing.
+        let has_just_led = |net: &Net| net.rotation.leader(net.last_signed(0)) == LIAR;
+        while net.last_signed(0) < VIEWS || !has_just_led(net) {
             net.sleep(1000).await;
         }
         net.world().frozen.insert(LIAR);

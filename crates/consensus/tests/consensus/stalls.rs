@@ -212,9 +212,9 @@ fn liars_who_complain_with_a_distant_validator_cost_no_honest_leader_its_view() 
 
 /// Bug 741. Honest blocks suddenly take a second to come, which fits the deadline. Liars' stay quick.
 /// Gives how many honest views were skipped, and how long none succeeded.
-fn slow_down_in_a_hurry() -> (usize, u64) {
+fn slow_down_in_a_hurry(seed: u64) -> (usize, u64) {
     let mut outcome = (0, 0);
-    far_apart(1, async |net| {
+    far_apart(seed, async |net| {
         net.advance(40, 120_000).await;
         let first = begin_a_hurry(net).await;
         let (endings, delayed) = <(Endings, Delayed)>::default();
@@ -253,13 +253,16 @@ fn slow_down_in_a_hurry() -> (usize, u64) {
 
 #[test]
 fn the_patience_follows_blocks_that_become_slow_within_ten_seconds() {
-    let (_, ms) = slow_down_in_a_hurry();
+    let (_, ms) = slow_down_in_a_hurry(1);
     assert!(ms < 10_000, "{ms}");
 }
 
 #[test]
 #[should_panic(expected = "honest views were skipped")] // Open bug 741.
 fn quick_liars_do_not_keep_the_patience_below_what_honest_blocks_need() {
-    let (lost, ms) = slow_down_in_a_hurry();
-    assert!(lost <= 6, "{lost} honest views were skipped, and none succeeded for {ms} ms");
+    // The order of the leaders decides how soon the share of slow views tells.
+    for seed in 1..=16 {
+        let (lost, ms) = slow_down_in_a_hurry(seed);
+        assert!(lost <= 6, "{lost} honest views were skipped, and none succeeded for {ms} ms");
+    }
 }
