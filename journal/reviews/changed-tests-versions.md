@@ -18,3 +18,4 @@ The program no longer runs versions 2 and 3, so a test of what only they did has
 | `a_validator_that_a_quorum_needs_crosses_a_long_run_of_skipped_views` | Its seed had put the silent validator's turn after the crossing. Under version 4 it led next, which added a whole deadline: 19.2 s, with a limit of 15 | The plan now silences it just after its turn. The limit and the seed stay |
 | `quick_liars_do_not_keep_the_patience_…` (open bug 741) | Under version 4 its one seed loses 6 views, which passes. Eight seeds lose 6 to 9 | It asks the same of 16 seeds, and still fails |
 | The consensus tests that register a chain | None can be registered before the first beacon | They make that beacon first |
+| `every_kind_can_be_invented_and_each_of_its_numbers_set_to_an_edge` | A header with lines that are both zero has no encoding | That one edge must be refused, and all others must still decode |

@@ -38,7 +38,7 @@ class Sender:
         self.bundles.update([post(self.chain, sending([("shop", self.payloads[-1])]), query)])
 
     def expect_all_at_the_gateway(self) -> list[Any]:
-        """Each is final once, in its place, and is found by its first id. Gives the proofs, which verify with the first genesis."""
+        """Each is final in its place, is found by its first id, and is proven to the first genesis."""
         net, proofs = self.chain.net, []
         for number, (block, bundle) in enumerate(self.bundles.items(), 1):
             proof = self.chain.insist(f"/final/{number}?wait_ms=60000")
@@ -53,17 +53,20 @@ class Sender:
     def expect_all_everywhere(self, genesis: Path, validator: Server) -> None:
         net, proofs = self.chain.net, self.expect_all_at_the_gateway()
         assert {it["version"] for it in proofs} == {1, 2}
-        for proof, bundle in zip(proofs, self.bundles.values()):
+        for proof, bundle in zip(proofs, self.bundles.values(), strict=True):
             block = proof["ruling"]["block"]
             assert net.cli("fetch", block, "--out", "bundle", genesis=genesis)["code"] == 0
             assert (net.folder / "bundle").read_bytes() == bundle
             assert net.cli("fetch", block, "--proof", genesis=genesis)["got"]["header"] == proof["header"]
-            status = until("it answers", lambda: (it := net.ask(validator, f"/v1/blocks/{block}"))["status"] == 200 and it)
-            assert status["got"]["stage"] == "final"
+            assert answer(validator, f"/v1/blocks/{block}")["stage"] == "final"
 
 
-def offences(net: Net, server: Server) -> Any:
-    return until("it has the evidence", lambda: (it := net.ask(server, "/v1/offences"))["status"] == 200 and it["got"])
+def answer(server: Server, path: str) -> Any:
+    return until(path, lambda: (it := server.net.ask(server, path))["status"] == 200 and it["got"])
+
+
+def offences(server: Server) -> Any:
+    return answer(server, "/v1/offences")
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
@@ -71,29 +74,34 @@ def contents(folder: Path) -> dict[Path, bytes]:
 
 
 def refuses(server: Server) -> None:
-    """The new program is started in the place of this old one. It prints the steps, and changes nothing."""
-    server.kill(signal.SIGTERM)
+    """The new program is given this stopped server's data. It prints the steps, and changes nothing."""
     before = contents(server.home)
-    words = server.command[1:] if server in server.net.gateways else ["validator", "--config", f"{server.home}/config.toml"]
-    done = subprocess.run([LATTICE, *words], capture_output=True, text=True, timeout=60)
+    line = [LATTICE, *server.command[1:]]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and "docs/upgrading.md" in done.stderr, done
     assert contents(server.home) == before
+
+
+def is_not_replaced(server: Server) -> None:
+    server.kill(signal.SIGTERM)
+    refuses(server)
     server.start()
     assert server.whole()
 
 
 def move(gateway: Server, genesis: Path) -> None:
     gateway.kill(signal.SIGTERM)
-    old = gateway.data.rename(gateway.home / "old")
-    gateway.net.must("migrate", "gateway", "--genesis", genesis, old, gateway.data)
     gateway.command[0] = LATTICE
     gateway.command[gateway.command.index("--genesis") + 1] = str(genesis)
+    refuses(gateway)
+    old = gateway.data.rename(gateway.home / "old")
+    gateway.net.must("migrate", "gateway", "--genesis", genesis, old, gateway.data)
     gateway.start()
     assert gateway.whole()
 
 
 def upgrade(net: Net, version: int, members: list[int]) -> bool:
-    """Final and queued blocks, an upgrade, messages, archives, ledgers and an offence all cross, from an old network's second epoch."""
+    """Final and queued blocks, an order, messages, archives, ledgers and an offence cross from a second epoch."""
     net.program = str(releases.programs(version) / "lattice")
     net.found({5: ["back-invalid"], 6: ["back-invalid"]})
     shop, idle, bank = Chain(net, "shop", "bank"), Chain(net, "idle", ""), Sender(net, "bank")
@@ -104,19 +112,19 @@ def upgrade(net: Net, version: int, members: list[int]) -> bool:
     first = shop.make(b"", until("it has come", lambda: shop.peer("bank").get("ready") and "take=bank:1"))
     says(east, 0, *remit("bob.key", 250))
     says(west, 0, "receive")
-    evidence = offences(net, net.v[0])
+    evidence = offences(net.v[0])
     seats = change_validators(net, dict(enumerate(net.honest)), [0, 1, 2, 3, 4, 7], 2)
     for sender in (bank, late):
         sender.send()
     says(east, 0, *remit("bob.key", 30))
-    assert offences(net, seats[0])
+    assert offences(seats[0])
 
     net.step("one gateway is cut off with a queue that an order has overtaken, and another is busy at the closing")
     for _ in range(10):
         late.send("")
     late.chain.gateway.kill()
     assert net.cli("chain", "limits", "late", "--fuel", 1_100_000_000, "--key", "registrar.key")["code"] == 0
-    refuses(shop.gateway)
+    is_not_replaced(shop.gateway)
     for _ in range(30):
         bank.send("")
     net.program = LATTICE
@@ -144,10 +152,11 @@ def upgrade(net: Net, version: int, members: list[int]) -> bool:
     assert west.command("balance", "bob.key")["balance"] == Bank.FUNDS + 284
 
     for server in new:
-        assert [it["offence"] for it in offences(net, server)] == [it["offence"] for it in evidence]
-    (net.folder / "offences.json").write_text(json.dumps(offences(net, new[0])))
+        assert [it["offence"] for it in offences(server)] == [it["offence"] for it in evidence]
+    (net.folder / "offences.json").write_text(json.dumps(offences(new[0])))
     net.must("verify", "--genesis", net.genesis, "--offences", "offences.json")
-    assert net.cli("chain", "show", "bank")["got"]["final"]["number"] == len(bank.bundles), "the first genesis still leads there"
+    shown = net.cli("chain", "show", "bank")["got"]
+    assert shown["final"]["number"] == len(bank.bundles), "the first genesis leads there"
     return outlives_the_validators(bank)
 
 
@@ -176,12 +185,12 @@ def upgrade_from_3(net: Net) -> bool:
 
 
 def retire(net: Net, version: int) -> bool:
-    """The old validators stop by themselves. An idle chain's proof, mailbox and message outlast them and its gateway's disk."""
+    """The old validators retire by themselves. An idle chain's proof, mailbox and message outlast them."""
     net.n, net.retention_s, net.program = 4, 20, str(releases.programs(version) / "lattice")
     net.found()
     bank, shop, old = Chain(net, "bank", ""), Chain(net, "shop", ""), list(net.v)
     block = bank.make(sending([("shop", b"payment")]))
-    refuses(old[0])
+    is_not_replaced(old[0])
     net.program = LATTICE
     new = list(change_validators(net, dict(enumerate(old)), [0, 1, 2, 4], 2).values())
     genesis = Path(shutil.copy(new[0].home / "genesis.json", net.folder / "new.json"))

@@ -13,7 +13,7 @@ The simulator's scenarios and its gate played version 2, so the version that new
 |---|---|---|
 | Add a third set of branches | Operators upgrade in place, one at a time | Two pipelines. Version 2's bugs stay in the program |
 | Migrate only stopped networks | One way in | Every chain stands still until the operators have met |
-| **Hand over from the old program** | Chains stand still for seconds. The old program needs no change, since it sees only hashes of its successor | The new program must read the old one's records and answers. Each machine runs both programs for two days |
+| **Hand over from the old program** | A chain stands still only while its team swaps its gateway. The old program needs no change, since it sees only hashes of its successor | The new program must read the old one's records and answers. Each machine runs both programs for two days |
 
 Stopped networks have [a way of their own](../../../docs/upgrading.md). Taking the branches out removed 517 lines of the product and added 151, before the orders were rebuilt.
 

@@ -40,6 +40,11 @@ fn every_kind_can_be_invented_and_each_of_its_numbers_set_to_an_edge() {
                 field.edit(kind, &Edits::from([("*".into(), edge)]), &heard, rng);
                 let bytes = field.encode();
                 let lane = kind.lane(&bytes);
+                // A header whose lines are both zero is an old one, which has another encoding.
+                if holding == Some("Lined") && matches!(edge, Edge::Zero) {
+                    assert!(!decodes(lane, &bytes), "{}", kind.name);
+                    continue;
+                }
                 assert!(decodes(lane, &bytes), "{} {holding:?} {edge:?}", kind.name);
                 assert_eq!(Kind::of(lane, &bytes).unwrap().name, kind.name);
             }
