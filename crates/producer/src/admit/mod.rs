@@ -33,6 +33,8 @@ pub(crate) struct Arrival {
     ticket: Ticket,
     post: Post,
     at: Moment,
+    /// When its wait for the validators began. The time of its own jobs does not count.
+    waits_since_ms: Option<u64>,
     queued: Option<Queued>,
 }
 
@@ -65,7 +67,7 @@ type Reply = Result<Receipt, Problem>;
 
 impl Arrival {
     pub fn new(ticket: Ticket, post: Post, at: Moment) -> Self {
-        Self { ticket, post, at, queued: None }
+        Self { ticket, post, at, waits_since_ms: None, queued: None }
     }
 
     /// Its number, once it is in the queue.
@@ -115,7 +117,10 @@ impl Producer {
             Err(Halt::Refused(why)) if has_looked || may_waive && why.code.is_passing() => {
                 return Some(Err(why));
             }
-            Err(Halt::Works) if has_looked || may_waive => return None,
+            Err(Halt::Works) if has_looked || may_waive => {
+                arrival.waits_since_ms = None;
+                return None;
+            }
             Err(Halt::Waits(what)) => what,
             // A refusal is a promise, so it takes a look even if its post has waived that.
             Ok(Plan::Take(_)) | Err(Halt::Refused(_) | Halt::Works) => {
@@ -127,7 +132,8 @@ impl Producer {
         if let Some(denial) = failure.clone().filter(|why| why.code == Code::UnknownChain) {
             return Some(Err(denial));
         }
-        self.is_due(at.ms() + PATIENCE_MS).then(|| {
+        let since_ms = *arrival.waits_since_ms.get_or_insert(self.now.ms());
+        self.is_due(since_ms + PATIENCE_MS).then(|| {
             let cause = failure.map(|why| format!(": {why}")).unwrap_or_default();
             Err(Code::Unavailable.because(format!("the gateway waits for {waits_for}{cause}")))
         })

@@ -23,6 +23,7 @@ pub struct Bench {
     pub core: Producer,
     pub now_ms: u64,
     pub round_trip_ms: u64,
+    pub job_ms: u64,
     pub chain: ChainInfo,
     /// Numbers up to this one have lost their proofs.
     pub expired: u64,
@@ -57,6 +58,7 @@ impl Bench {
             core: Producer::new(chain(0), net.producer.clone(), 0, []),
             now_ms: 0,
             round_trip_ms: 10,
+            job_ms: 0,
             chain: info,
             expired: 0,
             is_cut_off: false,
@@ -179,7 +181,9 @@ impl Bench {
                     self.answered.push((0, Event::Answer(ask, self.answer(ask))))
                 }
                 Action::Ask(ask) => self.asked.push((self.now_ms + self.round_trip_ms / 2, ask)),
-                Action::Run(job) => self.answered.push((0, Event::Ran(job.clone(), output(job)))),
+                Action::Run(job) => self
+                    .answered
+                    .push((self.now_ms + self.job_ms, Event::Ran(job.clone(), output(job)))),
                 Action::Call(call, Request::HandIn { .. }) => {
                     self.handed_in.insert(call.block);
                     self.calls.push(call);

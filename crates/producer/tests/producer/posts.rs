@@ -72,6 +72,14 @@ fn in_an_outage_only_a_repeat_is_answered() {
 }
 
 #[test]
+fn a_long_run_leaves_a_refusal_its_time_for_a_look() {
+    let mut bench = Bench::new();
+    bench.job_ms = 6000;
+    let post = Post { is_current: false, ..post(INVALID, None) };
+    assert_eq!(bench.ask(post).unwrap_err().code, Code::InvalidBlock);
+}
+
+#[test]
 fn bad_posts_are_refused_and_leave_nothing_on_disk() {
     let mut bench = Bench::new();
     bench.chain.schedule[0].limits.bundle_bytes = 10;

@@ -1,0 +1,103 @@
+---
+summary: "The gateway's decisions move into one state machine without I/O, which every seed plays. The command does not run it yet."
+---
+
+# The gateway's pure core
+
+## The problem
+
+154 of the last 316 bug pages name the gateway. It has 17 background tasks, and decides a post up to three times, since any await may outdate the decision.
+The simulator could not play it, and had a producer of its own. So each of those bugs was found by reading, or on real processes in real time.
+
+[The manual](../../../docs/gateway.md) describes the core. This page has the choices, and what the switch still needs.
+
+## The choices
+
+### One pass over the state, and no step that waits
+
+| option | |
+|---|---|
+| A state machine for each post | Each new fact must then be routed to the posts that it outdates. That is the old gateway's fault in another form. Not built. |
+| **Events add facts, and one pass derives the rest** | Chosen. A pass says what it wants, and `wants.rs` asks, repeats and forgets. A pass is linear in the queue, which has at most 304 posts. Further heartbeats cause none. |
+
+### A post is its number and line
+
+The old gateway has a mechanism each for crossings, grafts, twins and spares. Here a post has several blocks, and the pass signs another when none fits its parent, epoch and terms.
+Records hold no signature, since Ed25519 gives the same one again. So a new key takes a queue over without any code.
+
+We first meant to give a post only its two ends. But a block with a wrong head, or one that is too slow, would then hold its chain for ever, as in bug 1022. So a post can be *dropped*, which frees its parent and is no end.
+A drop names the post's *turn*. Without that, "dropped" and "posted again" would depend on the order of the records.
+
+A post is never signed again under another module, although its line would be the same. Its team has been told a head, and may have built on that.
+
+### A rival gets 503 at once
+
+The old gateway holds such a post for 5 s, which caused bug 2093. Holding it gains only one repeat. The edge can hold it without its bundle, if that is wanted.
+
+### A look may be 250 ms old, behind the gateway's own block
+
+Bug 1020 demands a look that began after the post arrived. Bug 1790 shows that a team which awaits each answer then gets one block for each round trip. No protocol can have both, since an answer within less than a round trip cannot know what has just happened.
+
+| option | 100 posts, one due each 100 ms, 110 ms from the validators | what a 200 can miss |
+|---|---|---|
+| Always a new look | falls behind by over 10 ms a post | nothing that was final |
+| `current=false` | keeps up | about 9 s |
+| No look while a block is queued | keeps up | any time. It was tried in bug 1790 |
+| **A look of the last 250 ms, if the parent is this gateway's and not included** | keeps up | a rival that was included within 250 ms |
+
+To be the sibling of a *final* block, the parent and the rival must both be included and approved within those 250 ms. That is a matter of timing, and no proof. With lines the price of a miss is small: the post ends as lost, which is true.
+The first and last rows are from `a_chain_of_100_ms_that_awaits_each_answer_keeps_up_100_ms_from_the_validators`, on a scripted edge. Nothing was measured on real processes.
+
+### The log counts in block numbers
+
+A `SegmentStore` forgets by deadlines. The core gives it block numbers for those, so no wrong clock can cost a record, and the store needs no deletion.
+The horizon waits for the queue's own posts. If it followed the chain, a gateway that was long away would forget its posts as they ended.
+
+### A failed write is tried again
+
+The edge repeats a batch until it is synced. Its post gets 500, and may become final. The other way is to undo the write, which a failing disk cannot promise.
+
+## The simulator
+
+Each random plan has one chain with two gateways. Their disks are real stores on simulated disks. They meet power cuts, also in the middle of a write, pauses, cuts, full disks, failed syncs, rot, old disks and new ones.
+The owner upgrades, cuts and changes keys. One or two teams post, repeat, fail over and replace, and a third sends overlapping posts without parents.
+
+The checker reads no `line`. It hashes the bundles itself, and demands:
+
+- no body is final twice, and every body that a team must send is final once;
+- each 200 is for the post's own body and parent, and is no sibling of a block that was final 250 ms before;
+- each 200 ends at the gateway that gave it, unless that has lost its disk;
+- each `final` and `lost_to` agrees with the relay chain;
+- no gateway offers a body whose posts were all refused.
+
+### Honest producers run the core too
+
+That removed the simulator's own loop around the delivery machine, and its own crossing. They keep the log in memory and waive the look, as the library does. A block is still owed from when it is due, also while the core has no room for it.
+
+The gate's `quarter-down` rose by 6.5% in its four seeds. Over seeds 1 to 16, with `--checkers 7 --quick`, it did not:
+
+| | mean wait, ms | its standard error | mean p99 | until saved |
+|---|---|---|---|---|
+| aaa20719, version 3 | 2,994 | 47 | 3,773 | 722 |
+| with the core | 2,989 | 45 | 3,812 | 724 |
+
+One scripted test failed: a first block of 2 s went to more than five backers. The simulator's old producer had guessed twice the library's time for a first block, and so hid that. The core adds the block's declared time to its guess. The library's driver still has the low one.
+
+### Wrong guesses
+
+- We expected the first seeds to find faults in the core. Of the nine that failed, five showed faults of the simulated team. Four stuck after an upgrade while a stand-in took the place of the new terms, and we traced only one of those to it. One team repeated a child for ever, and never looked at its failed parent. A real team can make that mistake.
+- A scripted test found the core's one fault. A block that left the relay chain lost its delivery while its bundle was read again, and with that the reason to ask for its ruling.
+- The first check of refusals asked only whether a final body had ever been accepted. Teams repeat until it is, so that could hardly fail.
+
+## What the switch needs
+
+1. **An edge.** `testing/sim/src/gateway` is a model of it: `edge.rs` is the loop, and `log.rs` the log. Each `Ask` is one call of the library. `News` needs the hedging of the gateway's `follow.rs`, and `Ask::Recent` is `confirm_recent`.
+2. **Epochs are the edge's.** It answers from the newest epoch that has the chain. For a post in 1 s during a change, it must answer a look from the closed epoch while the successor proves that it lacks the chain. The core then signs the post again by itself.
+3. **Waits and reads.** `wait=` follows `Tell`. `Producer::status` knows only the gateway's own posts, so the edge asks validators about all others.
+4. **Bounds that the core leaves to the edge:** the room for waiting posts and their bundles, and the jobs that run at once. It should also refuse a post for which the disk has no room, or that gets 500 where it got 503.
+5. **Not ported:** the 429 for a first block under new terms behind a long queue, the diagnosis of proxies that turn a bundle away, the debt of a block above its chain's mean, metrics, and `queue list|drop`.
+6. **Old folders.** Each queued file becomes a `Bundle` and a `Signed` with its line. A repeat at a number from before version 4 gets 410, since the core compares only lines.
+7. **The archive** must have a bundle before `Prune` frees it.
+8. **The library and `lattice submit`** still run `client/src/deliver/driver.rs`. `Client::deliver` takes a signed header, and may have no key, so it needs a post that brings its header.
+
+A quick proof becomes a second way to make a `Finality`, and the view already lets a block's proof be ahead of the chain's. Grants replace `admit/room.rs`, and limit how far `deliver` goes along the path.
