@@ -19,5 +19,8 @@ All Rust tests without a path are in `crates/relay/tests/machine`. `outgoing.rs`
 | The three tests in the command's `reservation.rs`, with 2000 and 2001 | They tested the guess | `orders::no_cut_or_raise_states_a_mean_or_forgets_one` plays their orders |
 | The gateway's `lost_disks::…_of_outgoing_rules`, `lost::a_refusal_by_new_limits_…` | Their stand-in includes nothing, so a post under the next terms is never confirmed | Their last post names the old rules. No assertion changed |
 | `exits.rs`, `judge.py`, the case `spared_queue` | They read `outgoing` | They read the same from `schedule` |
+| `exits::limits_are_said_to_start_only_where_they_do` | It demanded errors for orders that took effect only in part | Its orders now succeed, and each block from the start on must have the limit |
+| The two in `exits.rs` of an order that waits for a place | Three changes may wait | They fill the third place first |
+| `lost_gateway::…_under_outgoing_rules` | At one block an hour, a post under the next terms gets 429 | Its post names the old rules, and must still build on the stored block |
 | The cases `cut_time` and `every_order` | A cut of time could drop blocks | In `every_order` it must now drop none. `cut_time` names a block, so that it still shows every dropped block ending |
 | The expected failure of 880 | `Reach::has` cannot know of a consent | `needs_consent` for the same address, and a client that follows only with the registrar's signature |

@@ -73,10 +73,12 @@ fn a_wiped_gateway_signs_no_sibling_of_a_stored_block_under_outgoing_rules() {
     let net = Devnet::start(["mine"]);
     let stored = stored_block(&net);
     let module = net.file("upgraded", &lattice_executor::toy::padded(1, 2000));
-    net.prints(&["chain", "upgrade", "mine", &module, "--key", net.key("mine")]);
+    let terms = net.json(&["chain", "upgrade", "mine", &module, "--key", net.key("mine")]);
+    // One under the new rules would wait for the chain's rate.
+    let old = format!("rules={}", text(&terms["schedule"][0]["hash"]));
     let port = free_port();
     let _wiped = net.start_gateway("mine", "wiped", port, &[]);
-    let next = post(&format!("http://127.0.0.1:{port}"), "mine", "", &[0; 8]).json();
+    let next = post(&format!("http://127.0.0.1:{port}"), "mine", &old, b"a block").json();
     assert_eq!(next["parent"], stored, "it signed a sibling");
 }
 

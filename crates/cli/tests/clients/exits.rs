@@ -5,6 +5,7 @@ use crate::{
     web,
 };
 use lattice_executor::toy;
+use lattice_protocol::{ChainInfo, queue};
 use std::{fs::File, thread::sleep, time::Duration};
 
 /// Whoever has seen it can have it obeyed once a block is final, so it must not be called rejected.
@@ -16,10 +17,11 @@ pub fn an_upgrade_that_waits_for_a_place_is_not_rejected(net: &Devnet, chain: &s
     };
     assert!(upgrade(2, 2).status().unwrap().success());
     assert!(upgrade(3, 3).status().unwrap().success());
-    let mut third = upgrade(5, 5).spawn().unwrap();
+    assert!(upgrade(4, 4).status().unwrap().success());
+    let mut fourth = upgrade(5, 5).spawn().unwrap();
     sleep(Duration::from_secs(2));
     net.json(&["submit", chain, &net.file("waits.bundle", &[0; 8]), "--key", net.key(chain)]);
-    assert!(third.wait().unwrap().success());
+    assert!(fourth.wait().unwrap().success());
     let module = net.file("waits-1", &toy::padded(1, 2000));
     let past = ["chain", "upgrade", chain, &module, "--key", net.key(chain), "--from=1"];
     net.refuses(&past, "rejected");
@@ -49,47 +51,40 @@ pub fn a_bundle_that_was_not_written_was_not_fetched(net: &Devnet, chain: &str) 
     assert_eq!(fetched.status.code(), Some(1));
 }
 
+/// Bugs 1280 and 1560. Whatever has come before, every block from the start on gets the limit.
 pub fn limits_are_said_to_start_only_where_they_do(net: &Devnet, chain: &str) {
-    let registrar = text(&net.notice["registrar"]);
-    let limits =
-        |more: &[&'static str]| [&["chain", "limits", chain, "--key", registrar], more].concat();
-    let low = limits(&["--bundle-bytes=1000", "--from=1"]);
-    let high = limits(&["--bundle-bytes=5000", "--from=1"]);
-    net.prints(&low);
-    net.prints(&limits(&["--bundle-bytes=5000"]));
-    net.refuses(&high, "keeps a lower limit");
-    net.prints(&low);
-    assert_eq!(net.json(&high)["limits"]["bundle_bytes"], 5000);
-
-    // Block 1 has the limit that is asked for, and blocks 2 to 16 do not.
-    let cut = limits(&["--bundle-bytes=1000", "--from=2"]);
-    net.prints(&cut);
-    net.prints(&limits(&["--bundle-bytes=5000"]));
-    net.refuses(&high, "block 2 keeps a lower limit");
-    net.prints(&cut);
-    net.prints(&high);
-
-    // Without `--from` they start at block 17, unless an earlier order starts later.
-    net.prints(&limits(&["--bundle-bytes=6000", "--from=1000"]));
-    net.refuses(&limits(&["--bundle-bytes=7000"]), "block 17 keeps a lower limit");
-    net.prints(&high);
-    net.prints(&limits(&["--bundle-bytes=4000", "--from=1000"]));
-    net.refuses(&limits(&["--bundle-bytes=4000"]), "block 17 keep a higher limit");
-    net.prints(&limits(&["--bundle-bytes=4000", "--from=1"]));
-    net.prints(&high);
-
-    // Bug 1280. The chain keeps the window of its shortest interval.
-    net.prints(&limits(&["--interval-ms=1000"]));
-    net.prints(&limits(&["--interval-ms=6000"]));
-    let terms = net.json(&limits(&["--bundle-bytes=3000"]));
-    let mut schedule = terms["schedule"].as_array().unwrap().iter();
-    assert_eq!(
-        schedule.find(|it| it["limits"]["bundle_bytes"] == 3000).unwrap()["from_number"],
-        31
-    );
-    // Bug 1560.
-    net.prints(&limits(&["--bundle-bytes=3000"]));
-    net.prints(&limits(&["--bundle-bytes=2000"]));
+    let limits = ["chain", "limits", chain, "--key", text(&net.notice["registrar"])];
+    net.prints(&[&limits[..], &["--interval-ms=1000"]].concat());
+    net.prints(&[&limits[..], &["--interval-ms=6000"]].concat());
+    let orders = [
+        (1000, Some(1)),
+        (5000, None),
+        (5000, Some(1)),
+        (1000, Some(2)),
+        (5000, None),
+        (6000, Some(1000)),
+        (7000, None),
+        (5000, Some(1)),
+        (4000, Some(1000)),
+        (4000, None),
+        (3000, None),
+        (3000, None),
+    ];
+    let mut last = None;
+    for (bytes, from) in orders {
+        let flags =
+            [Some(format!("--bundle-bytes={bytes}")), from.map(|it| format!("--from={it}"))];
+        let order =
+            Vec::from_iter(limits.into_iter().chain(flags.iter().flatten().map(String::as_str)));
+        let terms: ChainInfo = serde_json::from_value(net.json(&order)).unwrap();
+        for number in from.unwrap_or(1)..1002 {
+            // Only an order that names a block shuts the old limit out.
+            let mut choices = terms.choices(number).take(if from.is_some() { 2 } else { 1 });
+            assert!(choices.all(|it| it.limits.bundle_bytes == bytes), "{order:?}: {terms:?}");
+        }
+        last = terms.schedule[0].last_number;
+    }
+    assert_eq!(last, Some(queue(1000)), "it keeps the window of its shortest interval");
 }
 
 /// A backer's refusal or silence proves nothing about the block.
@@ -130,8 +125,9 @@ pub fn an_order_that_waits_for_blocks_says_why(net: &Devnet, chain: &str) {
     };
     assert!(limits(900, 2).output().unwrap().status.success());
     assert!(limits(800, 3).output().unwrap().status.success());
+    assert!(limits(750, 4).output().unwrap().status.success());
     let log = net.path("held-up.log");
-    let _waiting = Running::start(&mut limits(700, 4), &log);
+    let _waiting = Running::start(&mut limits(700, 5), &log);
     until("it says why while it waits", || {
         let said = std::fs::read_to_string(&log).unwrap();
         assert!(!said.contains("error"), "{said}");
