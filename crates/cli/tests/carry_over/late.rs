@@ -24,7 +24,8 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_an_operator_may_be_abs
     let (_gateway, url) = site.gateway("new", NEW);
     let id = site.post(&url, "wait=final", "the second");
     assert_eq!(verify(site, &format!("{url}/v1/chains/busy/final/2?wait_ms=25000")), id);
-    assert_eq!(site.answer(&format!("{url}/v1/chains/busy/final/1")).0, 410);
+    // An expired proof stays on disk until its whole file has expired.
+    assert!([200, 410].contains(&site.answer(&format!("{url}/v1/chains/busy/final/1")).0));
     let api = &site.apis("old/genesis.json")[0];
     site.write("offences.json", site.json(&format!("{api}/v1/offences")));
     assert!(
@@ -46,8 +47,17 @@ fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
     eventually("the proofs have expired", || {
         (site.answer(&format!("{api}/v1/chains/idle/final/1")).0 == 410).then_some(())
     });
-    let _validators = migrate(site, old, 4);
+    let height = || site.json(&format!("{api}/v1/status"))["height"].as_u64().unwrap();
+    let covered = height() + 80;
+    eventually("snapshots cover the blocks", || (height() > covered).then_some(()));
+    drop(old);
+    for index in 0..4 {
+        std::fs::remove_dir_all(site.path(&format!("old/validators/{index}/data/archive")))
+            .unwrap();
+    }
+    let _validators = migrate(site, Vec::new(), 4);
     site.apis("old/genesis.json").iter().for_each(|it| drop(site.answer(&format!("{it}/readyz"))));
+    assert_eq!(site.answer(&format!("{api}/v1/chains/busy/final/1")).0, 410);
     let rules = format!("{}/chains/postman/postman.wat", crate::site::ROOT);
     std::fs::copy(rules, site.path("postman.wat")).unwrap();
     for chain in chains {
