@@ -8,7 +8,9 @@ use crate::{
     view::{Moment, Proven},
 };
 use lattice_http::{Problem, wire::BlockStatus};
-use lattice_protocol::{BlockId, Digest, Head, Header, PartCount, Proof, ValidatorIndex};
+use lattice_protocol::{
+    BlockId, Digest, Head, Header, PartCount, Proof, SignedHeader, ValidatorIndex,
+};
 
 /// The edge's name for a post that waits for its reply.
 pub type Ticket = u64;
@@ -85,6 +87,12 @@ pub enum Ask {
     Group(u32),
     /// Succeeds if a saved certificate of this tick has its whole day left.
     Recent(u64),
+    /// What a quorum of this epoch [lists](crate::recover::Lists) above the final tip. `expired` says
+    /// that the epoch has retired.
+    Held(u32),
+    /// The bundle of a block that this epoch may have stored. A denial says that too few hold it, or that
+    /// a dispute or a lapse has ended the block.
+    Stored(u32, BlockId),
     /// A bundle from the log. A post that asks gets a reading of its own.
     Bundle(Key, Option<Ticket>),
 }
@@ -95,8 +103,16 @@ pub enum Answer {
     Chain(Proven),
     Proof(Proof),
     Header(Header),
-    Group { members: Vec<ValidatorIndex>, spares: Vec<ValidatorIndex> },
+    Group {
+        members: Vec<ValidatorIndex>,
+        spares: Vec<ValidatorIndex>,
+    },
     Recent,
+    /// `is_oldest` if no earlier epoch that still serves has had the chain.
+    Held {
+        headers: Vec<SignedHeader>,
+        is_oldest: bool,
+    },
     Bundle(Bundle),
 }
 

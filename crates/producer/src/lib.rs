@@ -2,8 +2,8 @@
 //!
 //! Its *edge* gives it each [`Event`] with [`Producer::handle`], and carries out all that
 //! [`Producer::poll`] then gives. An event only adds a fact to the state. One pass then works out all that
-//! follows: `follow` ends posts by proofs, `path` finds those to offer, `admit` answers new ones, and
-//! `deliver` deals with backers. `docs/gateway.md` has the design.
+//! follows: `follow` ends posts by proofs, `path` finds those to offer, `recover` adds those that the log
+//! has lost, `admit` answers new ones, and `deliver` deals with backers. `docs/gateway.md` has the design.
 
 mod admit;
 pub mod deliver;
@@ -14,6 +14,7 @@ mod log;
 mod path;
 mod queue;
 mod record;
+pub mod recover;
 mod sign;
 mod terms;
 mod view;
@@ -34,6 +35,7 @@ use log::{Log, Written};
 use path::Path;
 use queue::{Block, Queue};
 use rand::{SeedableRng, rngs::StdRng};
+use recover::Recovery;
 use std::collections::VecDeque;
 use view::{Looks, View};
 use wants::Wants;
@@ -52,6 +54,7 @@ pub struct Producer {
     looks: Looks,
     spent: Spent,
     path: Path,
+    recovery: Recovery,
     /// The posts that wait for their replies, oldest first.
     arrivals: Vec<Arrival>,
     deliveries: Deliveries,
@@ -63,7 +66,8 @@ pub struct Producer {
 }
 
 impl Producer {
-    /// Resumes from the synced `records`, in any order. Bundles may be left out. Its first event is due at
+    /// Resumes from the synced `records`, in any order. Bundles may be left out.
+    /// Give each record that cannot be read as [`Record::Lacks`]. Its first event is due at
     /// once, and `seed` decides only whom it asks.
     pub fn new(
         chain: ChainName,
@@ -84,6 +88,7 @@ impl Producer {
             looks: Looks::default(),
             spent: Spent::default(),
             path: Path::default(),
+            recovery: Recovery::default(),
             arrivals: Vec::new(),
             deliveries: Deliveries::default(),
             asks: Wants::default(),
@@ -141,6 +146,7 @@ impl Producer {
         let unheard = || Code::NotSynced.because("the gateway has not heard of its chain lately");
         let proven = self.proven().filter(|_| self.view.is_fresh(now_ms)).ok_or_else(unheard)?;
         terms::may_take(&proven.chain, self.key.public())?;
+        self.may_extend(proven, None)?;
         if self.log.is_failing() { Err(admit::disk_fails()) } else { Ok(()) }
     }
 
@@ -157,6 +163,7 @@ impl Producer {
                 continue;
             };
             self.trace(&proven);
+            self.recover(&proven);
             self.count_inclusions(&proven);
             self.admit();
             self.deliver(&proven);
@@ -187,11 +194,15 @@ impl Producer {
         match record {
             Record::Bundle { .. } => {}
             Record::Signed(signed) => {
+                self.note_queued(&signed.header);
                 let id = self.view.add_header(signed.header.clone());
                 self.queue.add_block(Block { id, signed, written });
             }
             Record::Dropped { post, turn, cause } => self.queue.add_drop(post, turn, cause),
             Record::Final(proof) => self.view.add_proof(proof),
+            Record::Recovered { epoch } => self.note_recovered(epoch),
+            Record::Lacks(key) => self.note_lacking(key),
+            Record::GivenUp(key) => self.note_given_up(key),
         }
     }
 

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{Digest, Head, Header, Line, Mail, PartCount, Proof, RulingKind};
-use std::{cmp::Ordering, fmt};
+use std::{cmp::Ordering, fmt, ops::Range};
 
 /// The version of the records' keys and bytes.
 pub const LOG_VERSION: u8 = 1;
@@ -21,6 +21,11 @@ pub struct PostId {
 impl PostId {
     pub fn of(header: &Header) -> Self {
         Self { number: header.number, line: header.line }
+    }
+
+    /// It sorts before every post with this number.
+    pub(crate) fn first_at(number: u64) -> Self {
+        Self { number, line: Line::ZERO }
     }
 
     pub fn parent_of(header: &Header) -> Self {
@@ -142,12 +147,26 @@ pub enum Record {
     },
     /// It has ended a post, and may expire on the network.
     Final(Proof),
+    /// The log has all that its gateway had stored in the epochs before this one. Leave it out of a start
+    /// that has found a stretch of the log damaged.
+    Recovered {
+        epoch: u32,
+    },
+    /// That record could not be read.
+    Lacks(Key),
+    /// An operator has let another post take its place.
+    GivenUp(Key),
 }
 
 const BUNDLE: u8 = 0;
+const SIGNED: u8 = 1;
+/// Where a block's key has the starts of its line and of its parent's.
+const LINE: Range<usize> = 9..17;
+const PARENT_LINE: Range<usize> = 17..25;
 
 /// A record's name in the log. Its kind and number can be read, so a damaged record still tells them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A block's also tells its post and that post's parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Key(pub [u8; 32]);
 
 impl Key {
@@ -162,15 +181,41 @@ impl Key {
     pub fn is_bundle(self) -> bool {
         self.0[0] == BUNDLE
     }
+
+    pub(crate) fn is_signed(self) -> bool {
+        self.0[0] == SIGNED
+    }
+
+    pub(crate) fn number(self) -> u64 {
+        u64::from_be_bytes(*self.0[1..].first_chunk().expect("a key has a number"))
+    }
+
+    /// Whether it names a block of this post.
+    pub(crate) fn is_of(self, post: PostId) -> bool {
+        self.number() == post.number && post.line.0.starts_with(&self.0[LINE])
+    }
+
+    pub(crate) fn is_on(self, parent: PostId) -> bool {
+        self.number() == parent.number + 1 && parent.line.0.starts_with(&self.0[PARENT_LINE])
+    }
 }
 
 impl Record {
     pub fn key(&self) -> Key {
         match self {
             Self::Bundle { number, bundle } => Key::new(BUNDLE, *number, &bundle.hash),
-            Self::Signed(signed) => Key::new(1, signed.header.number, signed),
+            Self::Signed(signed) => {
+                let (header, mut key) =
+                    (&signed.header, Key::new(SIGNED, signed.header.number, signed));
+                key.0[LINE].copy_from_slice(&header.line.0[..LINE.len()]);
+                key.0[PARENT_LINE].copy_from_slice(&header.parent_line.0[..PARENT_LINE.len()]);
+                key
+            }
             Self::Dropped { post, turn, .. } => Key::new(2, post.number, &(post, turn)),
             Self::Final(proof) => Key::new(3, proof.header.number, &()),
+            Self::Recovered { epoch } => Key::new(4, 0, epoch),
+            Self::Lacks(key) => Key::new(5, key.number(), key),
+            Self::GivenUp(key) => Key::new(6, key.number(), key),
         }
     }
 
@@ -182,6 +227,8 @@ impl Record {
                 header.number.saturating_add(REMEMBERED)
             }
             Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
+            Self::Recovered { .. } => u64::MAX,
+            Self::Lacks(key) | Self::GivenUp(key) => key.number().saturating_add(REMEMBERED),
         }
     }
 }

@@ -4,16 +4,14 @@ use super::RETRY;
 use crate::{Gateway, ledger::waits_for};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::{Client, Code, wire::ChainInfo};
-use lattice_protocol::{BlockId, SignedHeader, ValidatorIndex};
+use lattice_producer::recover::{Lists, Page};
+use lattice_protocol::{SignedHeader, ValidatorIndex};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use tokio::time::sleep;
 
 const PAGE_TIME: Duration = Duration::from_secs(30);
 const PAGE_BYTES: usize = 128 << 10;
-
-/// Only what a producer has signed is kept, and once for all lists, so liars add nothing.
-type Signed = Mutex<BTreeMap<BlockId, SignedHeader>>;
 
 impl Gateway {
     /// The headers above the final tip that any of a quorum holds, and a producer has signed.
@@ -50,39 +48,18 @@ impl Gateway {
     }
 
     pub(super) async fn list_held(&self, epoch: &Client, terms: &ChainInfo) -> Vec<SignedHeader> {
-        let (thresholds, signed) = (epoch.validator_set().thresholds(), Signed::default());
-        let lists = thresholds.indices().map(|at| self.list_at(epoch, at, terms, &signed));
-        FuturesUnordered::from_iter(lists).take(thresholds.quorum()).count().await;
-        signed.into_inner().into_values().collect()
+        let thresholds = epoch.validator_set().thresholds();
+        let lists = Mutex::new(Lists::new(epoch.validator_set().clone(), terms));
+        let each = thresholds.indices().map(|at| self.list_at(epoch, at, &lists));
+        FuturesUnordered::from_iter(each).take(thresholds.quorum()).count().await;
+        lists.into_inner().into_headers()
     }
 
-    /// Reads one validator's list to its end. A liar's need not have one.
-    async fn list_at(
-        &self,
-        epoch: &Client,
-        at: ValidatorIndex,
-        terms: &ChainInfo,
-        signed: &Signed,
-    ) {
-        let mut start = (terms.finalized.number, None);
-        loop {
-            let mut end = None;
-            for header in self.page_at(epoch, at, start).await {
-                let (number, id) = (header.body.number, header.body.id());
-                let is_new =
-                    number > start.0 || number == start.0 && start.1.is_some_and(|past| id > past);
-                if header.body.chain != self.chain || !is_new {
-                    continue;
-                }
-                end = end.max(Some((number, Some(id))));
-                if terms.producers.contains(&header.key) && !signed.lock().contains_key(&id) {
-                    // A liar gets one forgery checked.
-                    let Ok(()) = header.check(epoch.validator_set()) else { return };
-                    signed.lock().insert(id, header);
-                }
-            }
-            let Some(end) = end else { return };
-            start = end;
+    async fn list_at(&self, epoch: &Client, at: ValidatorIndex, lists: &Mutex<Lists>) {
+        let mut next = Some(lists.lock().first_page());
+        while let Some(page) = next {
+            let headers = self.page_at(epoch, at, page).await;
+            next = lists.lock().read(page, headers);
         }
     }
 
@@ -90,7 +67,7 @@ impl Gateway {
         &self,
         epoch: &Client,
         at: ValidatorIndex,
-        (after, past): (u64, Option<BlockId>),
+        Page { after, past }: Page,
     ) -> Vec<SignedHeader> {
         let past = past.map(|id| format!("&past={id}")).unwrap_or_default();
         let path = format!("/v1/chains/{}/held?after={after}{past}", self.chain);

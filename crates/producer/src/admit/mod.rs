@@ -16,7 +16,7 @@ use crate::{
     event::{Answer, Ask, Post, Ticket},
     log::Written,
     queue::Receipt,
-    record::{PostId, Record, Signed},
+    record::{Bundle, PostId, Record, Signed},
     view::{End, Moment},
 };
 use lattice_http::{Code, Problem};
@@ -50,6 +50,8 @@ struct Queued {
 enum Halt {
     /// For the validators to give this.
     Waits(&'static str),
+    /// For what may have its place, and this is the reply if that takes too long.
+    Doubts(Problem),
     /// For a job, or for an earlier post.
     Works,
     /// By the chain as it is known here.
@@ -122,6 +124,9 @@ impl Producer {
                 return None;
             }
             Err(Halt::Waits(what)) => what,
+            Err(Halt::Doubts(why)) => {
+                return self.is_due(at.ms() + PATIENCE_MS).then_some(Err(why));
+            }
             // A refusal is a promise, so it takes a look even if its post has waived that.
             Ok(Plan::Take(_)) | Err(Halt::Refused(_) | Halt::Works) => {
                 self.looks.want_since(at);
@@ -146,15 +151,19 @@ impl Producer {
 
     fn take(&mut self, signed: Signed, post: &Post) -> Queued {
         let id = PostId::of(&signed.header);
-        self.write_bundle(&signed, post);
-        let written = self.write(Record::Signed(signed));
+        let written = self.write_post(signed, &post.bundle);
         if let Some(proven) = self.view.proven().cloned() {
             self.trace(&proven);
         }
         Queued { post: id, written: Some(written) }
     }
 
-    fn write_bundle(&mut self, signed: &Signed, Post { bundle, .. }: &Post) -> Written {
+    pub(crate) fn write_post(&mut self, signed: Signed, bundle: &Bundle) -> Written {
+        self.write_bundle(&signed, bundle);
+        self.write(Record::Signed(signed))
+    }
+
+    pub(crate) fn write_bundle(&mut self, signed: &Signed, bundle: &Bundle) -> Written {
         self.asks.give(Ask::Bundle(signed.bundle_key(), None), Answer::Bundle(bundle.clone()));
         self.write(Record::Bundle { number: signed.header.number, bundle: bundle.clone() })
     }

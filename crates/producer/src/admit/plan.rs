@@ -94,6 +94,7 @@ impl Producer {
         Post { bundle, wishes, .. }: &Post,
     ) -> Result<Signed, Halt> {
         terms::may_take(&proven.chain, self.key.public())?;
+        self.may_extend(proven, Some(id)).map_err(Halt::Doubts)?;
         self.has_room(proven, id.number)?;
         let turn = self.queue.next_turn();
         let draft = |terms, head| {

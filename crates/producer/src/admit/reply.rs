@@ -79,7 +79,7 @@ impl Producer {
             match self.asks.want(Ask::Bundle(block.signed.bundle_key(), Some(arrival.ticket)))? {
                 Ok(_) => Ok(block.written),
                 Err(_) if block.signed.bundle == arrival.post.bundle.hash() => {
-                    Ok(self.write_bundle(&block.signed, &arrival.post))
+                    Ok(self.write_bundle(&block.signed, &arrival.post.bundle))
                 }
                 Err(_) => Err("the disk has lost this body's first envelope"),
             },

@@ -19,9 +19,12 @@ impl Producer {
         delivery: &mut Delivery,
         bundle: &Bundle,
     ) {
-        if let Some(tick) =
-            delivery.candidate.as_ref().map(|it| it.saved.tick).filter(|_| !delivery.is_stored)
-        {
+        // Holders may have no other signature, and a start takes up no block of a retired key.
+        let candidate = delivery
+            .candidate
+            .as_ref()
+            .filter(|it| proven.chain.producers.contains(&it.header.key));
+        if let Some(tick) = candidate.map(|it| it.saved.tick).filter(|_| !delivery.is_stored) {
             delivery.is_stored = matches!(self.asks.want(Ask::Recent(tick)), Some(Ok(_)));
         }
         if self.queue.is_live(post)

@@ -159,6 +159,12 @@ impl Queue {
         self.dropped = self.dropped.split_off(&first);
     }
 
+    /// The open posts with this number, and those of which only a drop is known.
+    pub fn known_at(&self, number: u64) -> impl Iterator<Item = PostId> {
+        let all = PostId::first_at(number)..PostId::first_at(number.saturating_add(1));
+        self.open.range(all.clone()).map(|it| *it.0).chain(self.dropped.range(all).map(|it| *it.0))
+    }
+
     pub fn has_number(&self, number: u64) -> bool {
         let has = |all: &BTreeMap<PostId, Entry>| {
             let mut later = all.range(PostId { number, line: Line::ZERO }..);

@@ -7,7 +7,8 @@ use lattice_producer::{
     deliver::{Call, Request},
 };
 use lattice_protocol::{
-    BlockId, ChainInfo, Digest, Head, Header, Proof, Reservation, Ruling, RulingKind, Tip,
+    BlockId, ChainInfo, Digest, Head, Header, Proof, Reservation, Ruling, RulingKind, SignedHeader,
+    Tip,
 };
 use lattice_relay::testing::{Net, chain};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,12 @@ pub struct Bench {
     pub rulings: BTreeMap<BlockId, RulingKind>,
     pub replies: BTreeMap<Ticket, Result<BlockStatus, Problem>>,
     pub net: Net,
+    /// What each epoch lists. One that is left out lists nothing.
+    pub held: BTreeMap<u32, Result<Vec<SignedHeader>, Code>>,
+    /// The epoch in which the chain began.
+    pub first_epoch: u32,
+    /// The bundles that validators can rebuild, or why they give none. They deny any other.
+    pub stored: BTreeMap<BlockId, Result<Bundle, Code>>,
     any_proof: Proof,
     headers: BTreeMap<BlockId, Header>,
     finals: BTreeMap<u64, Header>,
@@ -69,6 +76,9 @@ impl Bench {
             withdrawn: Vec::new(),
             rulings: BTreeMap::new(),
             replies: BTreeMap::new(),
+            held: BTreeMap::new(),
+            first_epoch: 1,
+            stored: BTreeMap::new(),
             any_proof: net.proof(&applied, 0),
             net,
             headers: BTreeMap::new(),
@@ -88,7 +98,11 @@ impl Bench {
 
     /// Cuts the power, and starts on these records.
     pub fn restart_with(&mut self, records: Vec<Record>) {
-        self.core = Producer::new(chain(0), self.net.producer.clone(), 0, records);
+        self.restart_forcing(records, None);
+    }
+
+    pub fn restart_forcing(&mut self, records: Vec<Record>, force: Option<u64>) {
+        self.core = Producer::new(chain(0), self.net.producer.clone(), 0, records).forcing(force);
         (self.unwritten, self.asked, self.answered, self.handed_in) = Default::default();
     }
 
@@ -231,6 +245,17 @@ impl Bench {
                 }))
             }
             Ask::Recent(_) => Ok(Answer::Recent),
+            Ask::Held(epoch) => {
+                let headers = self.held.get(&epoch).cloned().unwrap_or(Ok(Vec::new()));
+                Ok(Answer::Held {
+                    headers: headers.map_err(|it| it.because("no"))?,
+                    is_oldest: epoch == self.first_epoch,
+                })
+            }
+            Ask::Stored(_, id) => {
+                let bundle = self.stored.get(&id).cloned().unwrap_or(Err(Code::NoRecord));
+                bundle.map(Answer::Bundle).map_err(|it| it.because("no"))
+            }
         }
     }
 }

@@ -4,4 +4,5 @@ mod backers;
 mod bench;
 mod disks;
 mod ends;
+mod lost_disks;
 mod posts;

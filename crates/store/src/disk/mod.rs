@@ -135,6 +135,18 @@ impl SimDisk {
         self.state.lock().flip("", bit)
     }
 
+    /// Flips a bit in the last place that has these bytes, if there is one.
+    pub fn flip_bit_in_last(&self, bytes: &[u8]) {
+        let state = self.state.lock();
+        let find = |file: &Arc<Mutex<File>>| {
+            let contents = file.lock().contents().clone();
+            Some((file.clone(), memchr::memmem::rfind(&contents.tail(contents.len()), bytes)?))
+        };
+        if let Some((file, at)) = state.files_in("").filter_map(find).last() {
+            file.lock().flip(8 * at);
+        }
+    }
+
     /// Makes one random sector unreadable for good, in the partitions whose names start with
     /// `prefix`. A copy of the disk still has its bytes.
     pub fn spoil_sector_in(&self, prefix: &str) -> bool {

@@ -17,6 +17,7 @@ pub struct Chronicle {
     closed_for: Option<Digest>,
     /// The time of the relay block that has the receipt.
     receipt_ms: Option<u64>,
+    has_retired: bool,
     /// The height of each validator's punishment, and of each chain's last ruling.
     disabled_at: BTreeMap<ValidatorIndex, u64>,
     ruled_at: BTreeMap<ChainName, u64>,
@@ -220,6 +221,11 @@ impl Checker {
         let life_ms = 2 * self.validator_set.params().retention_ms;
         let is_due = notes.chronicle.receipt_ms.is_some_and(|ms| ms + life_ms <= now_ms);
         notes.note(require(is_due, || "an epoch has retired too early".into()));
+        notes.chronicle.has_retired = true;
+    }
+
+    pub(crate) fn has_retired(&self) -> bool {
+        self.notes.lock().chronicle.has_retired
     }
 }
 

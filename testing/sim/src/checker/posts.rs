@@ -3,6 +3,8 @@
 //! It reads no header's line, since gateways go by that. A block's *story* is its own hash of all the
 //! bundles up to that block.
 
+mod places;
+
 use super::Violation;
 use crate::{Truth, machine::Site};
 use lattice_client::{
@@ -63,6 +65,7 @@ pub(crate) struct Posts {
     /// Each gateway's 200s that it has not ended.
     owed: BTreeMap<(usize, Story), BlockId>,
     disks: BTreeMap<usize, u32>,
+    places: places::Places,
 }
 
 impl Posts {
@@ -81,6 +84,7 @@ impl Posts {
             called_lost,
             owed,
             disks,
+            places: Default::default(),
         }
     }
 
@@ -94,11 +98,16 @@ impl Posts {
         self.site.checker.count(&format!("gateway:{what}"));
     }
 
-    pub fn signed(&mut self, truth: &Truth) {
+    pub fn signed(&mut self, gateway: usize, truth: &Truth) {
         let story = self.stories[&truth.header.body.parent].then(Mail::hash_of(&truth.bundle));
         let has_twin = self.stories.iter().any(|(id, it)| *it == story && *id != truth.id());
-        if self.stories.insert(truth.id(), story).is_none() && has_twin {
-            self.count("twin");
+        match self.stories.insert(truth.id(), story) {
+            None if has_twin => self.count("twin"),
+            None => self.check_place(gateway, truth.id(), story),
+            Some(_) => {}
+        }
+        if self.note_known(gateway, story) && self.was_stored_before(gateway, truth.id()) {
+            self.count("taken_up");
         }
     }
 
@@ -154,6 +163,9 @@ impl Posts {
         self.require(posts(None) + posts(Some(story)) > 0, || {
             format!("{:?} is taken, and each of its posts was refused", status.id)
         });
+        if !status.stage.is_end() {
+            self.note_known(gateway, story);
+        }
         self.called_final.extend((status.stage == Stage::Final).then_some(status.id));
         self.called_lost.extend(status.lost_to.map(|winner| (story, winner)));
         if status.stage == Stage::Final || status.lost_to.is_some() {
@@ -178,8 +190,7 @@ impl Posts {
     /// Reads the blocks that have become final, and judges each claim that they decide. Gives whether
     /// none is left.
     pub fn review(&mut self) -> bool {
-        let sites = std::iter::successors(Some(self.site.clone()), |it| it.next.borrow().clone());
-        let finals = Vec::from_iter(sites.flat_map(|site| site.checker.finals(&self.chain)));
+        let finals = Vec::from_iter(self.sites().flat_map(|site| site.checker.finals(&self.chain)));
         for id in finals.into_iter().skip(self.finals.len()) {
             let story = self.stories[&id];
             // An earlier epoch's checker may still be reading.

@@ -19,7 +19,7 @@ const POLLED: usize = 3;
 /// The age and the digest of the chain as the core knows it.
 type Known = Option<((u32, u64), Digest)>;
 
-fn silence() -> Problem {
+pub(super) fn silence() -> Problem {
     Code::Unavailable.because("too few validators answer")
 }
 
@@ -77,6 +77,8 @@ impl Edge {
                 })
             }
             Ask::Recent(_) => Ok(Answer::Recent),
+            Ask::Held(epoch) => self.held(epoch, &self.look(&home)?.chain).await,
+            Ask::Stored(epoch, id) => self.stored(epoch, id).await,
             Ask::Bundle(..) => Err(Code::NoRoute.because("validators do not have this log")),
         }
     }

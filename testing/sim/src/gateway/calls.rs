@@ -58,6 +58,7 @@ impl Edge {
             match select(pin!(answer), pin!(self.sleep(Config::default().transfer_time))).await {
                 Either::Left((Ok(candidate), _)) => {
                     home.site.checker.confirmed(&candidate);
+                    self.station.watch.certified(&candidate);
                     Outcome::Saved(candidate)
                 }
                 Either::Left((Err(why), _)) => Outcome::Failed(why),

@@ -66,12 +66,15 @@ struct Loop<'a> {
 pub(super) async fn run(
     context: Context,
     station: Arc<Station>,
+    force: Option<u64>,
     is_cut_off: Arc<AtomicBool>,
     mut visits: mpsc::UnboundedReceiver<Visit>,
 ) {
     let (log, records) = Log::open(station.disk.as_ref().map(|_| context.child("disk"))).await;
+    station.watch.started(&records, force);
     let (producer, key) = (station.producer.clone(), station.key.clone());
     let core = Core::new(producer.chain.name.clone(), key, producer.rng.lock().random(), records);
+    let core = if station.disk.is_some() { core.forcing(force) } else { core.without_recovery() };
     let ((events, mut news), (writes, work)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (homes, began_ms) = (vec![producer].into(), now_ms(&context));
@@ -223,6 +226,7 @@ impl Edge {
         let Station { key, bodies, watch, .. } = &*self.station;
         for record in &batch.records {
             tracing::debug!(?record, "SIM gateway writes");
+            watch.wrote(record);
             if let Record::Signed(signed) = record {
                 let home = self.in_epoch(signed.epoch);
                 let known = home.site.checker.truth(signed.header.id());

@@ -72,6 +72,11 @@ impl Log {
                 Err(error) => return Err(error),
             }
         }
+        let lost = store.lost(usize::MAX).0;
+        if store.damage_at_open() > 0 || !lost.is_empty() {
+            records.retain(|record| !matches!(record, Record::Recovered { .. }));
+        }
+        records.extend(lost.into_iter().map(|key| Record::Lacks(Key(key))));
         Ok(records)
     }
 

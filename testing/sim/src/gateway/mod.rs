@@ -4,6 +4,7 @@ mod answers;
 mod bodies;
 mod calls;
 mod edge;
+mod held;
 mod log;
 
 pub(crate) use bodies::Bodies;
@@ -12,8 +13,8 @@ use crate::{Producer, Truth, Violation, machine::Site, process::Death, process::
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use edge::Visit;
 use lattice_client::{Problem, wire::BlockStatus};
-use lattice_producer::{Post, Proven};
-use lattice_protocol::{BlockId, SigningKey};
+use lattice_producer::{Post, Proven, Record};
+use lattice_protocol::{BlockId, Candidate, SigningKey};
 use lattice_store::disk::{SimDisk, WithDisk};
 use parking_lot::Mutex;
 use std::sync::{
@@ -27,6 +28,11 @@ pub(crate) trait Watch: Send + Sync {
     /// It has made a block for the epoch of `site`.
     fn signed(&self, site: &Arc<Site>, truth: &Arc<Truth>);
     fn told(&self, status: &BlockStatus);
+    /// A backer has shown it that a block is stored.
+    fn certified(&self, _: &Candidate) {}
+    /// It has read these from its disk, and has leave to force that number.
+    fn started(&self, _: &[Record], _force: Option<u64>) {}
+    fn wrote(&self, _: &Record) {}
 }
 
 /// What a gateway is set up with.
@@ -63,6 +69,11 @@ impl Gateway {
 
     /// Starts it, unless it is on.
     pub fn start(&self) {
+        self.start_with(None);
+    }
+
+    /// The same, with an operator's `--force-block`.
+    pub fn start_with(&self, force: Option<u64>) {
         let (starts, run @ None) = &mut *self.run.lock() else { return };
         let (station, is_cut_off) = (self.station.clone(), self.is_cut_off.clone());
         tracing::info!(gateway = station.name, "SIM gateway starts");
@@ -74,7 +85,8 @@ impl Gateway {
         let disk = station.disk.clone().unwrap_or_else(|| SimDisk::new(0));
         let context = WithDisk::new(context, disk).with_overseer(process.clone());
         let (visits, visitors) = mpsc::unbounded_channel();
-        let task = context.spawn(|context| edge::run(context, station, is_cut_off, visitors));
+        let task =
+            context.spawn(move |context| edge::run(context, station, force, is_cut_off, visitors));
         *run = Some(Run { task, process, visits });
     }
 

@@ -2,6 +2,7 @@
 //! machines, all by the seed.
 
 mod mishaps;
+mod operator;
 mod owner;
 mod team;
 
@@ -14,8 +15,8 @@ use crate::{
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::{Either, join_all, select};
 use lattice_client::{Problem, wire::BlockStatus};
-use lattice_producer::Post;
-use lattice_protocol::{Seed, SigningKey};
+use lattice_producer::{Post, Record};
+use lattice_protocol::{Candidate, Seed, SigningKey};
 use lattice_store::disk::SimDisk;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -36,13 +37,26 @@ struct Yard {
     keys: [SigningKey; 2],
     bodies: Arc<Bodies>,
     posts: Arc<Mutex<Posts>>,
+    operator: operator::Operator,
 }
 
 struct Witness(usize, Arc<Mutex<Posts>>);
 
 impl Watch for Witness {
     fn signed(&self, _: &Arc<Site>, truth: &Arc<Truth>) {
-        self.1.lock().signed(truth);
+        self.1.lock().signed(self.0, truth);
+    }
+
+    fn certified(&self, candidate: &Candidate) {
+        self.1.lock().certified(candidate);
+    }
+
+    fn started(&self, records: &[Record], force: Option<u64>) {
+        self.1.lock().started(self.0, records, force);
+    }
+
+    fn wrote(&self, record: &Record) {
+        self.1.lock().wrote(record);
     }
 
     fn told(&self, status: &BlockStatus) {
@@ -105,7 +119,7 @@ impl Yard {
                 watch: Arc::new(Witness(name, posts.clone())),
             })
         });
-        Self { producer, gateways, disks, keys, bodies, posts }
+        Self { producer, gateways, disks, keys, bodies, posts, operator: Default::default() }
     }
 
     fn now_ms(&self) -> u64 {
@@ -140,6 +154,7 @@ impl Yard {
             it.as_ref().map(|it| (it.number, it.id, it.stage)).map_err(|it| (it.code, &it.detail))
         });
         tracing::info!(at, ?body, ?parent, ?said, "SIM team posts");
+        self.operator.hear(self, at, reply.as_ref());
         match &reply {
             Some(Ok(status)) => self.posts.lock().accepted(sent, status),
             Some(Err(why)) => self.posts.lock().refused(sent, why),

@@ -76,7 +76,8 @@ pub(super) async fn work(yard: &Yard, at: usize, teams: usize, mut rng: ChaCha8R
     let is_current = rng.random_ratio(4, 5);
     let (backlog, own, filler, finals) = Default::default();
     let mut team = Team { yard, rng, at, backlog, own, filler, is_current, finals };
-    let gap_ms = 2 * u64::from(yard.producer.chain.interval_ms) * teams as u64;
+    let haste = if yard.producer.site.setup.has_frail_gateways { 16 } else { 1 };
+    let gap_ms = 2 * u64::from(yard.producer.chain.interval_ms) * teams as u64 / haste;
     let (mut due_ms, mut left) = (0, MOST_BODIES);
     loop {
         let under_way = team.backlog.len() + team.own.as_ref().map_or(0, |it| it.posts.len());
@@ -252,10 +253,12 @@ impl Team<'_> {
         match why.code {
             _ if why.lost_to.is_some() => self.on_loss(index),
             Code::Busy | Code::Contested => {}
-            Code::Unavailable | Code::Internal | Code::UnknownProducer if self.rng.random() => {
+            Code::Unavailable | Code::NotSynced | Code::Internal | Code::UnknownProducer
+                if self.rng.random() =>
+            {
                 self.fail_over()
             }
-            Code::Unavailable | Code::Internal | Code::UnknownProducer => {
+            Code::Unavailable | Code::NotSynced | Code::Internal | Code::UnknownProducer => {
                 self.branch().into_iter().for_each(|it| it.accepted = 0);
             }
             Code::ParentFailed | Code::Dropped | Code::BlockFailed => self.on_failure(0),

@@ -27,3 +27,16 @@ fn a_batch_of_seeds_ends_every_post_and_meets_each_kind_of_answer() {
         assert!(counts.get(&format!("gateway:{kind}")) > 0, "no seed has met {kind}");
     }
 }
+
+/// It catches the planted bugs whose names begin with `recover-`.
+#[test]
+#[ignore = "slow"]
+fn no_lost_disk_signs_a_sibling_of_a_stored_block() {
+    let again = |seed| format!("lattice-sim --gateways --lost-disks --replay {seed}");
+    let taken_up = |seed| {
+        let summary = play(&Plan::for_lost_disks(seed))
+            .unwrap_or_else(|it| panic!("{it:?}\n  again: {}", again(seed)));
+        summary.counts.get("gateway:taken_up")
+    };
+    assert!((0..16).map(taken_up).sum::<u64>() > 0, "no seed has lost a stored block");
+}

@@ -1,0 +1,104 @@
+//! Which epochs' lists a start reads.
+//!
+//! No epoch includes a block that an earlier one has stored, but its post can be signed again. So a silent
+//! epoch is waited for until it has retired. A closed one gets no more blocks, though. So a log that has had
+//! them all says so, and its gateway then waits only a little, for those of the chain's other gateways.
+
+use super::Held;
+use crate::{
+    Producer,
+    event::{Answer, Ask},
+    record::{PostId, Record},
+    view::{Moment, Proven},
+};
+use lattice_http::Code;
+
+/// How long a log that has them all waits for the lists of earlier epochs.
+const COURTESY_MS: u64 = 10_000;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Survey {
+    #[default]
+    Unbegun,
+    /// Since that time. The later epochs have answered.
+    Listing {
+        epoch: u32,
+        since_ms: u64,
+    },
+    /// Lists leave out what is final, so it takes a look that is no older than the last of them.
+    Looking(Moment),
+    Done,
+}
+
+impl Survey {
+    pub fn waits_for(self) -> Option<String> {
+        match self {
+            Self::Unbegun | Self::Looking(_) => Some("a current look at its chain".into()),
+            Self::Listing { epoch, .. } => Some(format!(
+                "a quorum of epoch {epoch}'s validators with whole disks to list the blocks that they hold"
+            )),
+            Self::Done => None,
+        }
+    }
+
+    pub fn abandon(&mut self) {
+        if matches!(self, Self::Listing { .. }) {
+            *self = Self::Done;
+        }
+    }
+}
+
+impl Producer {
+    /// The first look was current, so no earlier run has been in a later epoch than that shows.
+    pub(super) fn survey(&mut self, proven: &Proven) {
+        loop {
+            self.recovery.survey = match self.recovery.survey {
+                Survey::Unbegun => {
+                    Survey::Listing { epoch: proven.epoch(), since_ms: self.now.ms() }
+                }
+                Survey::Listing { epoch, since_ms } => match self.list(epoch, since_ms) {
+                    Some(true) => Survey::Listing { epoch: epoch - 1, since_ms: self.now.ms() },
+                    Some(false) => Survey::Looking(self.now),
+                    None => return,
+                },
+                Survey::Looking(since) if self.looks.has_any_since(since) => Survey::Done,
+                Survey::Looking(since) => return self.looks.want_since(since),
+                Survey::Done => return,
+            };
+        }
+    }
+
+    /// Gives whether the epoch before must be asked too, once this one is dealt with.
+    fn list(&mut self, epoch: u32, since_ms: u64) -> Option<bool> {
+        match self.asks.want(Ask::Held(epoch)) {
+            Some(Ok(Answer::Held { headers, is_oldest })) => {
+                for signed in
+                    headers.into_iter().filter(|it| !self.queue.is_live(PostId::of(&it.body)))
+                {
+                    let held =
+                        Held { epoch, id: signed.body.id(), key: signed.key, header: signed.body };
+                    self.recovery
+                        .held
+                        .entry(PostId::parent_of(&held.header))
+                        .or_default()
+                        .push_back(held);
+                }
+                Some(!is_oldest && epoch > 1)
+            }
+            Some(Err(why)) if why.code == Code::Expired => Some(false),
+            _ => (epoch < self.recovery.whole_before && self.is_due(since_ms + COURTESY_MS))
+                .then_some(false),
+        }
+    }
+
+    pub(super) fn mark_whole(&mut self, proven: &Proven) {
+        let epoch = proven.epoch();
+        if epoch > self.recovery.whole_before.max(1) && self.has_recovered(proven) {
+            self.write(Record::Recovered { epoch });
+        }
+    }
+
+    pub(crate) fn note_recovered(&mut self, epoch: u32) {
+        self.recovery.whole_before = self.recovery.whole_before.max(epoch);
+    }
+}
