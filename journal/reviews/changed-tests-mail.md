@@ -7,4 +7,5 @@
 | The test of the schema | There are four new routes. | Three of them give 410 for a chain without mail. | No other expectation has changed. |
 | `every_route`, `idle_routes` | Their table must name every route. | It has the four new ones. | It only gained probes. |
 | `restarted_new_disk` | Without the mailbox, a validator cannot make that chain's file of untaken messages, which counts as missing too. | It waits for a count of exactly 2, and not 1. | That wait only makes sure that all chunks are back. The checks after it are the same. |
+| `lattice-sim --mail`, before it first landed | Some seeds failed for [reasons outside the gateway](../decisions/gateway/pure-mail.md#what-failed). | Odd seeds send no message to the sender itself, teams repeat their posts, and the keepers' stand-in reads as the node does. | Even seeds still send such messages. Its seeds, waits and checks are the same. |
 | The tutorial | `verify` records payments under the home directory. | It has a home of its own, and shows a receipt twice. | It only gained a step. |

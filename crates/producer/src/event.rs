@@ -3,13 +3,14 @@
 use crate::{
     deliver::{Call, Links, Outcome, Request},
     log::{Batch, Synced},
+    mail,
     queue::Receipt,
     record::{Bundle, Key, Wishes},
     view::{Moment, Proven},
 };
 use lattice_http::{Problem, wire::BlockStatus};
 use lattice_protocol::{
-    BlockId, Digest, Head, Header, PartCount, Proof, SignedHeader, ValidatorIndex,
+    BlockId, Digest, Head, Header, Mail, PartCount, Proof, SignedHeader, ValidatorIndex,
 };
 
 /// The edge's name for a post that waits for its reply.
@@ -21,6 +22,8 @@ pub struct Post {
     pub bundle: Bundle,
     /// The hash of the bundle without its envelope.
     pub body: Digest,
+    /// What its envelope says, if it has one.
+    pub mail: Option<Box<Mail>>,
     /// Any id that the parent has had. Without one, it goes on top of the queue.
     pub parent: Option<BlockId>,
     pub wishes: Wishes,
@@ -31,7 +34,19 @@ pub struct Post {
 impl Post {
     /// A post of a bundle that has no envelope.
     pub fn new(bundle: Bundle, parent: Option<BlockId>) -> Self {
-        Self { body: bundle.hash(), bundle, parent, wishes: Wishes::default(), is_current: true }
+        Self {
+            body: bundle.hash(),
+            mail: None,
+            bundle,
+            parent,
+            wishes: Wishes::default(),
+            is_current: true,
+        }
+    }
+
+    /// A post of a bundle whose envelope says this.
+    pub fn with_mail(bundle: Bundle, parent: Option<BlockId>, mail: Mail) -> Self {
+        Self { body: mail.body, mail: Some(mail.into()), ..Self::new(bundle, parent) }
     }
 }
 
@@ -43,6 +58,7 @@ pub enum Event {
     Answer(Ask, Result<Answer, Problem>),
     Ran(Job, Result<Output, Problem>),
     Called(Call, Outcome),
+    Mail(mail::Event),
     Synced(Synced),
     /// A batch could not be written. The edge goes on trying, so it may yet be.
     DiskFails,
@@ -67,6 +83,7 @@ pub enum Action {
     /// Each ends in one [`Event::Ran`].
     Run(Job),
     Call(Call, Request),
+    Mail(mail::Action),
 }
 
 /// A question for the network or the disk. The edge verifies the answer, and finds the epoch to ask.

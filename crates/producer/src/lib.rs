@@ -11,6 +11,7 @@ mod event;
 mod follow;
 mod invariants;
 mod log;
+pub mod mail;
 mod path;
 mod queue;
 mod record;
@@ -30,6 +31,7 @@ pub use view::{Moment, Proven};
 use admit::{Arrival, Spent};
 use deliver::{Config, Deliveries};
 use lattice_http::{Code, Problem};
+use lattice_mail::Senders;
 use lattice_protocol::{ChainName, SigningKey};
 use log::{Log, Written};
 use path::Path;
@@ -58,6 +60,7 @@ pub struct Producer {
     /// The posts that wait for their replies, oldest first.
     arrivals: Vec<Arrival>,
     deliveries: Deliveries,
+    mail: mail::Desk,
     asks: Wants<Ask, Answer>,
     jobs: Wants<Job, Output>,
     actions: VecDeque<Action>,
@@ -75,7 +78,19 @@ impl Producer {
         seed: u64,
         records: impl IntoIterator<Item = Record>,
     ) -> Self {
+        Self::with_senders(chain, key, Senders::default(), seed, records)
+    }
+
+    /// The same, for a chain that takes the messages of these `senders`.
+    pub fn with_senders(
+        chain: ChainName,
+        key: SigningKey,
+        senders: Senders,
+        seed: u64,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Self {
         let mut producer = Self {
+            mail: mail::Desk::new(chain.clone(), senders),
             chain,
             key,
             config: Config::default(),
@@ -118,6 +133,7 @@ impl Producer {
                     return;
                 }
             }
+            Event::Mail(event) => self.note_mail(event),
             Event::Synced(synced) => self.log.note_synced(synced),
             Event::DiskFails => self.log.note_failure(),
             Event::Links(links) => self.deliveries.links = links,
@@ -171,6 +187,7 @@ impl Producer {
         }
         ended.extend(self.queue.open().map(|(post, _)| post));
         self.tell(ended);
+        self.tend_mail();
         self.actions.extend(self.log.batch().map(Action::Append));
         if let Some(proven) = self.view.proven().cloned() {
             self.forget(&proven);
@@ -193,8 +210,10 @@ impl Producer {
     fn apply(&mut self, record: Record, written: Written) {
         match record {
             Record::Bundle { .. } => {}
+            Record::Mail(fact) => self.mail.recall(fact),
             Record::Signed(signed) => {
                 self.note_queued(&signed.header);
+                self.mail.note_header(&signed.header);
                 let id = self.view.add_header(signed.header.clone());
                 self.queue.add_block(Block { id, signed, written });
             }

@@ -1,6 +1,7 @@
 //! What the log holds. Each record is a fact that stays true, so they may be read in any order, twice,
 //! or together with a backup's.
 
+use crate::mail::Fact;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{Digest, Head, Header, Line, Mail, PartCount, Proof, RulingKind};
@@ -156,6 +157,7 @@ pub enum Record {
     Lacks(Key),
     /// An operator has let another post take its place.
     GivenUp(Key),
+    Mail(Fact),
 }
 
 const BUNDLE: u8 = 0;
@@ -170,7 +172,7 @@ const PARENT_LINE: Range<usize> = 17..25;
 pub struct Key(pub [u8; 32]);
 
 impl Key {
-    fn new(kind: u8, number: u64, rest: &impl BorshSerialize) -> Self {
+    pub(crate) fn new(kind: u8, number: u64, rest: &impl BorshSerialize) -> Self {
         let mut key = Digest::of("producer record", rest).0;
         key[0] = kind;
         key[1..9].copy_from_slice(&number.to_be_bytes());
@@ -216,6 +218,7 @@ impl Record {
             Self::Recovered { epoch } => Key::new(4, 0, epoch),
             Self::Lacks(key) => Key::new(5, key.number(), key),
             Self::GivenUp(key) => Key::new(6, key.number(), key),
+            Self::Mail(fact) => fact.key(),
         }
     }
 
@@ -229,6 +232,7 @@ impl Record {
             Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
             Self::Recovered { .. } => u64::MAX,
             Self::Lacks(key) | Self::GivenUp(key) => key.number().saturating_add(REMEMBERED),
+            Self::Mail(fact) => fact.kept_until(),
         }
     }
 }

@@ -28,6 +28,7 @@ pub const SNAPSHOT: Format = Format::new("snapshot", 3);
 pub const CHUNKS: Format = Format::new("store of chunks", 4);
 pub const RECORDS: Format = Format::new("store of records", 1);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
+pub const UNTAKEN: Format = Format::new("file of untaken messages", 1);
 pub const RULINGS: Format = Format::new("archive of rulings", 4);
 
 /// A format, and the version of it that this software writes.

@@ -91,7 +91,7 @@ impl Producer {
         proven: &Proven,
         id: PostId,
         parent: Parent,
-        Post { bundle, wishes, .. }: &Post,
+        Post { bundle, wishes, mail, .. }: &Post,
     ) -> Result<Signed, Halt> {
         terms::may_take(&proven.chain, self.key.public())?;
         self.may_extend(proven, Some(id)).map_err(Halt::Doubts)?;
@@ -99,7 +99,16 @@ impl Producer {
         let turn = self.queue.next_turn();
         let draft = |terms, head| {
             let (bundle, wishes) = (bundle.clone(), *wishes);
-            Draft { turn, post: id, parent: parent.tip, terms, bundle, wishes, head, mail: None }
+            Draft {
+                turn,
+                post: id,
+                parent: parent.tip,
+                terms,
+                bundle,
+                wishes,
+                head,
+                mail: mail.clone(),
+            }
         };
         let choose = |named| terms::choose(&proven.chain, parent, named, bundle.bytes().len());
         // A team that states a head may have built on the old module, before it knew of an upgrade.

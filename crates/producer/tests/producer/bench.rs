@@ -203,7 +203,7 @@ impl Bench {
                     self.calls.push(call);
                 }
                 Action::Call(call, Request::Withdraw) => self.withdrawn.push(call),
-                Action::Call(..) | Action::Tell(_) => {}
+                Action::Call(..) | Action::Tell(_) | Action::Mail(_) => {}
             }
         }
     }

@@ -52,6 +52,13 @@ impl Edge {
             self.one_way().await;
             answer
         };
+        self.in_time(exchange).await
+    }
+
+    pub async fn in_time<T>(
+        &self,
+        exchange: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
         let Config { request_time, poll_time, .. } = Config::default();
         match select(pin!(exchange), pin!(self.sleep(request_time + poll_time))).await {
             Either::Left((answer, _)) => answer,

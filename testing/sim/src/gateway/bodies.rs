@@ -15,6 +15,8 @@ struct Body {
     /// How long its rules run on simulated hardware.
     cost: Duration,
     is_out_of_fuel: bool,
+    /// For other rules than the toy.
+    head: Option<Head>,
     /// By the number of validators.
     roots: BTreeMap<usize, Digest>,
 }
@@ -29,7 +31,7 @@ pub(crate) struct Bodies {
 impl Bodies {
     pub fn add(&self, bytes: Bytes, cost: Duration, is_out_of_fuel: bool) -> Bundle {
         let bundle = Bundle::new(bytes.clone());
-        let body = Body { bytes, cost, is_out_of_fuel, roots: BTreeMap::new() };
+        let body = Body { bytes, cost, is_out_of_fuel, head: None, roots: BTreeMap::new() };
         self.all.lock().insert(bundle.hash(), body);
         bundle
     }
@@ -38,6 +40,13 @@ impl Bodies {
     pub fn add_made(&self, truth: &Truth, validators: usize) -> Bundle {
         let bundle = self.add(truth.bundle.clone(), truth.cost, false);
         self.note_root(&bundle, validators, truth.header.body.chunk_root);
+        bundle
+    }
+
+    /// For a bundle that fits only one parent, on which it gives this head.
+    pub fn add_run(&self, bytes: Bytes, head: Head) -> Bundle {
+        let bundle = self.add(bytes, Duration::ZERO, false);
+        self.all.lock().entry(bundle.hash()).and_modify(|it| it.head = Some(head));
         bundle
     }
 
@@ -70,7 +79,7 @@ impl Bodies {
 
     /// What a run gives, and how long it takes.
     pub(super) fn run(&self, run: &Run, terms: RulesInfo) -> (Result<Head, Problem>, Duration) {
-        let Body { bytes, cost, is_out_of_fuel, .. } = self.get(run.bundle.hash());
+        let Body { bytes, cost, is_out_of_fuel, head, .. } = self.get(run.bundle.hash());
         let declared_ms = run.cpu_ms.unwrap_or(u32::MAX).min(terms.cpu_ms);
         let time = RunTime::new(declared_ms, bytes.len() as u32, run.parts);
         let limit_ms = if run.is_suspect { time.ms } else { time.backing_limit_ms() };
@@ -79,15 +88,16 @@ impl Bodies {
         } else if cost > Duration::from_millis(limit_ms) {
             Err(Code::TooSlow.because("it overruns its time"))
         } else {
-            Ok(self.head(terms.module, run.parent_head, &bytes))
+            Ok(head.unwrap_or_else(|| self.head(terms.module, run.parent_head, &bytes)))
         };
         (head, cost)
     }
 
     pub(super) fn truth(&self, producer: &Producer, key: &SigningKey, signed: &Signed) -> Truth {
-        let (header, Body { bytes, cost, is_out_of_fuel, .. }) =
+        let (header, Body { bytes, cost, is_out_of_fuel, head, .. }) =
             (&signed.header, self.get(signed.bundle));
-        let is_true = header.head == self.head(signed.module, header.parent_head, &bytes);
+        let is_true = header.head
+            == head.unwrap_or_else(|| self.head(signed.module, header.parent_head, &bytes));
         let flaw = if is_out_of_fuel {
             Some(Flaw::OutOfFuel)
         } else {

@@ -3,6 +3,7 @@
 use super::{
     Station,
     log::{Context, Log, Work},
+    mail::MailVisit,
 };
 use crate::{Producer, cpu};
 use commonware_runtime::{Clock, Supervisor};
@@ -16,6 +17,7 @@ use lattice_net::now_ms;
 use lattice_producer::{
     Action, Batch, Event, Job, Output, Post, Producer as Core, Proven, Record, Ticket,
     deliver::{Call, Links, Outcome, Request},
+    mail,
 };
 use lattice_protocol::BlockId;
 use parking_lot::Mutex;
@@ -39,6 +41,7 @@ pub(super) enum Visit {
     Post(Post, oneshot::Sender<Result<BlockStatus, Problem>>),
     Status(BlockId, oneshot::Sender<Option<BlockStatus>>),
     Proven(oneshot::Sender<Option<Proven>>),
+    Mail(MailVisit),
 }
 
 /// What a run's tasks share.
@@ -58,6 +61,7 @@ struct Loop<'a> {
     tasks: FuturesUnordered<BoxFuture<'a, ()>>,
     writes: mpsc::UnboundedSender<Work>,
     replies: BTreeMap<Ticket, oneshot::Sender<Result<BlockStatus, Problem>>>,
+    imports: BTreeMap<Ticket, oneshot::Sender<()>>,
     tickets: Ticket,
     hand_ins: BTreeMap<Call, AbortHandle>,
     links: Links,
@@ -73,20 +77,23 @@ pub(super) async fn run(
     let (log, records) = Log::open(station.disk.as_ref().map(|_| context.child("disk"))).await;
     station.watch.started(&records, force);
     let (producer, key) = (station.producer.clone(), station.key.clone());
-    let core = Core::new(producer.chain.name.clone(), key, producer.rng.lock().random(), records);
+    let senders = station.mailroom.as_ref().map(|it| it.senders.lock().clone()).unwrap_or_default();
+    let (chain, seed) = (producer.chain.name.clone(), producer.rng.lock().random());
+    let core = Core::with_senders(chain, key, senders, seed, records);
     let core = if station.disk.is_some() { core.forcing(force) } else { core.without_recovery() };
     let ((events, mut news), (writes, work)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (homes, began_ms) = (vec![producer].into(), now_ms(&context));
     let edge = Edge { station, log, homes, began_ms, is_cut_off, events };
     let tasks = [edge.log.write(work, edge.events.clone()).boxed(), edge.keep_warm().boxed()];
-    let (replies, hand_ins, links) = Default::default();
+    let (replies, imports, hand_ins, links) = Default::default();
     let mut this = Loop {
         edge: &edge,
         core,
         tasks: tasks.into_iter().collect(),
         writes,
         replies,
+        imports,
         tickets: 0,
         hand_ins,
         links,
@@ -120,6 +127,16 @@ impl<'a> Loop<'a> {
             }
             Visit::Status(id, reply) => drop(reply.send(self.core.status(id))),
             Visit::Proven(reply) => drop(reply.send(self.core.proven().cloned())),
+            Visit::Mail(MailVisit::Look(look)) => look(self.core.office()),
+            Visit::Mail(MailVisit::Sent(to, least, reply)) => {
+                let (edge, (key, _)) = (self.edge, self.core.office().sent(&to, least)?);
+                self.spawn(async move { drop(edge.letter(key).await.map(|it| reply.send(it))) });
+            }
+            Visit::Mail(MailVisit::Import(letter, reply)) => {
+                self.tickets += 1;
+                self.imports.insert(self.tickets, reply);
+                return Some(Event::Mail(mail::Event::Import(self.tickets, letter)));
+            }
         }
         None
     }
@@ -162,6 +179,7 @@ impl<'a> Loop<'a> {
                 let output = edge.work(&job).await;
                 edge.tell(Event::Ran(job, output));
             }),
+            Action::Mail(action) => self.carry_out_mail(action),
             Action::Call(call, Request::Withdraw) => {
                 self.hand_ins.remove(&call).iter().for_each(AbortHandle::abort)
             }
@@ -173,6 +191,20 @@ impl<'a> Loop<'a> {
                     let outcome = outcome.await.unwrap_or(Some(Outcome::Withdrawn));
                     outcome.into_iter().for_each(|outcome| edge.tell(Event::Called(call, outcome)));
                 });
+            }
+        }
+    }
+
+    fn carry_out_mail(&mut self, action: mail::Action) {
+        let edge = self.edge;
+        match (action, &edge.station.mailroom) {
+            (mail::Action::Ask(topic, ask), Some(mailroom)) => self.spawn(async move {
+                let answer = edge.answer_mail(mailroom, ask).await;
+                edge.tell(Event::Mail(mail::Event::Answer(topic, answer)));
+            }),
+            (mail::Action::Ask(..), None) => {}
+            (mail::Action::Imported(ticket), _) => {
+                _ = self.imports.remove(&ticket).expect("an import gets one reply").send(());
             }
         }
     }

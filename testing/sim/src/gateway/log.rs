@@ -1,6 +1,7 @@
 //! A gateway's log: a real [`SegmentStore`] on a simulated disk, or else its bundles in memory.
 
 use commonware_runtime::{Clock, Supervisor, deterministic};
+use lattice_client::{Code, Problem};
 use lattice_producer::{Batch, Bundle, Event, Key, LOG_VERSION, Record};
 use lattice_protocol::{decode, encode};
 use lattice_store::{Config, Error, SegmentStore, disk::WithDisk};
@@ -84,11 +85,19 @@ impl Log {
         if self.context.is_none() {
             return self.in_memory.lock().get(&key).map(|it| it.1.clone());
         }
-        let store = self.store.lock().1.clone()?;
-        let Ok(Record::Bundle { bundle, .. }) = decode(&store.get(key.0).await.ok()??) else {
-            return None;
-        };
+        let Record::Bundle { bundle, .. } = self.record(key).await.ok()?? else { return None };
         Some(bundle)
+    }
+
+    /// `None` if it is damaged or gone.
+    pub async fn record(&self, key: Key) -> Result<Option<Record>, Problem> {
+        let fails = || Code::Unavailable.because("the disk fails");
+        let store = self.store.lock().1.clone().ok_or_else(fails)?;
+        match store.get(key.0).await {
+            Ok(bytes) => Ok(bytes.and_then(|bytes| decode(&bytes).ok())),
+            Err(Error::Damaged) => Ok(None),
+            Err(_) => Err(fails()),
+        }
     }
 
     /// Does each piece of work in its turn, for as long as it takes.

@@ -6,8 +6,10 @@ mod calls;
 mod edge;
 mod held;
 mod log;
+mod mail;
 
 pub(crate) use bodies::Bodies;
+pub(crate) use mail::Mailroom;
 
 use crate::{Producer, Truth, Violation, machine::Site, process::Death, process::Process};
 use commonware_runtime::{Handle, Spawner, Supervisor};
@@ -47,6 +49,8 @@ pub(crate) struct Station {
     pub disk: Option<SimDisk>,
     pub bodies: Arc<Bodies>,
     pub watch: Arc<dyn Watch>,
+    /// Without one, the core's questions about messages get no answer.
+    pub mailroom: Option<Arc<Mailroom>>,
 }
 
 struct Run {

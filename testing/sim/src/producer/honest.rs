@@ -51,6 +51,7 @@ impl Producer {
             disk: None,
             bodies: bodies.clone(),
             watch,
+            mailroom: None,
         });
         gateway.start();
         let (made, mut backlog) = mpsc::unbounded_channel();

@@ -117,6 +117,7 @@ impl Yard {
                 disk: Some(disks[name].clone()),
                 bodies: bodies.clone(),
                 watch: Arc::new(Witness(name, posts.clone())),
+                mailroom: None,
             })
         });
         Self { producer, gateways, disks, keys, bodies, posts, operator: Default::default() }

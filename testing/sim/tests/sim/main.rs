@@ -29,6 +29,7 @@ mod lag;
 mod late_scenarios;
 mod leaders;
 mod lost_hints;
+mod mail;
 mod overload;
 mod owners;
 mod parts;

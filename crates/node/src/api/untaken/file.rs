@@ -8,14 +8,12 @@ use lattice_http::{
     wire::{Backlog, Untaken},
 };
 use lattice_mail::Depot;
-use lattice_protocol::{ChainName, Digest, decode, encode, format::Format};
+use lattice_protocol::{ChainName, Digest, decode, encode, format::UNTAKEN};
 use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
-
-const FORMAT: Format = Format { name: "file of untaken messages", version: 1, oldest: 1 };
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Kept {
@@ -46,7 +44,7 @@ impl Kept {
                 let file = file.map_err(disk_fails)?;
                 let sound = file.split_first_chunk().filter(|(sum, it)| checksum(it).0 == **sum);
                 let Some((_, [version, bytes @ ..])) = sound else { return Ok(None) };
-                FORMAT.check(*version).map_err(|error| Code::Unavailable.because(error))?;
+                UNTAKEN.check(*version).map_err(|error| Code::Unavailable.because(error))?;
                 Ok(decode(bytes).ok())
             }
         })
@@ -55,7 +53,7 @@ impl Kept {
 
     pub async fn write(self, path: PathBuf) -> Result<Self, Problem> {
         blocking(move || {
-            let bytes = encode(&(FORMAT.version, &self));
+            let bytes = encode(&(UNTAKEN.version, &self));
             let written = crate::data::write(&path, &[&checksum(&bytes).0[..], &bytes].concat());
             written.map(|()| self).map_err(disk_fails)
         })
