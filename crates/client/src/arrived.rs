@@ -1,6 +1,6 @@
 //! Where each chain was when it arrived in this epoch. Earlier epochs' keys prove nothing beyond that.
 
-use crate::{Client, Error, blocking, sizes::Size};
+use crate::{Client, Code, Error, blocking, sizes::Size};
 use lattice_protocol::{ArrivedTip, ChainName, Proof, RulingKind};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, timeout};
@@ -48,6 +48,23 @@ impl Client {
         let tip = found.ok().and_then(Result::ok);
         self.0.arrivals.lock().insert(name.clone(), tip.clone().ok_or_else(Instant::now));
         tip
+    }
+
+    /// A verified finality proof in the form that verifies with this epoch's genesis. That of an earlier
+    /// epoch's block needs an anchor, which a validator may not have.
+    pub async fn anchored(&self, proof: &Proof) -> Result<Proof, Error> {
+        if proof.genesis == self.validator_set().hash() {
+            return Ok(proof.clone());
+        }
+        let path = &format!("/v1/blocks/{}/proof", proof.ruling.block);
+        let ask = |at| async move {
+            let theirs: Proof = self.get_sized(Size::Long, at, path).await?;
+            let lacks = || Code::Unavailable.because("no validator gives an anchor for it");
+            let anchor = Some(theirs.anchor.ok_or_else(lacks)?);
+            let (own, proof) = (self.validator_set().clone(), Proof { anchor, ..proof.clone() });
+            blocking(move || proof.verify(&own).map(|_| proof).map_err(Error::lie)).await
+        };
+        self.hasty().first(ask).await
     }
 
     /// Refuses a genuine proof by an earlier epoch's keys, of a block that its chain has gone on without.

@@ -26,7 +26,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(args.proof || args.out.is_some() || readable, "a bundle is binary: give --out FILE");
     args.network.run(async |client, output| {
         let bytes = if args.proof {
-            [serde_json::to_vec(&client.proof(args.id).await?)?, vec![b'\n']].concat()
+            let proof = client.proof(args.id).await?;
+            let proof = client.anchored(&proof).await.unwrap_or_else(|why| {
+                eprintln!(
+                    "this proof verifies only with its own epoch's genesis or an earlier one: {why}"
+                );
+                proof
+            });
+            [serde_json::to_vec(&proof)?, vec![b'\n']].concat()
         } else {
             waiting(|| "rebuilding the bundle".into(), client.bundle(args.id)).await?.into()
         };
