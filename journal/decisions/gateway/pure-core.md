@@ -60,15 +60,33 @@ The edge repeats a batch until it is synced. Its post gets 500, and may become f
 ## The simulator
 
 Each random plan has one chain with two gateways. Their disks are real stores on simulated disks. They meet power cuts, also in the middle of a write, pauses, cuts, full disks, failed syncs, rot, old disks and new ones.
-The owner upgrades, cuts and changes keys. One or two teams post, repeat, fail over and replace, and a third sends overlapping posts without parents.
+The owner upgrades, cuts and changes keys. One or two teams post, repeat, fail over and replace, and strangers send overlapping posts, or post on a tip whose final child a gateway has missed.
 
 The checker reads no `line`. It hashes the bundles itself, and demands:
 
 - no body is final twice, and every body that a team must send is final once;
 - each 200 is for the post's own body and parent, and is no sibling of a block that was final 250 ms before;
-- each 200 ends at the gateway that gave it, unless that has lost its disk;
+- each 200 has its bundle synced, and ends at the gateway that gave it, unless that has lost its disk;
 - each `final` and `lost_to` agrees with the relay chain;
 - no gateway offers a body whose posts were all refused.
+
+`lattice-sim --gateways --seeds 1000` passed, in 110 CPU-minutes of a debug build. It had 35,119 final blocks, 10,236 posts that were lost, 3,129 twins, 763 changes of validators and 4,530 changes of terms.
+Only four blocks of teams lost a dispute, and no proof expires in these runs. Scripted tests on a stand-in edge cover lapses and expiry.
+The edge is a model: it reads validators' states directly, so these seeds test neither the library's verification nor HTTP.
+
+### Planted bugs
+
+| `experiments/planted-bugs/gateway-…` | like bug | first seed of `--gateways` that fails |
+|---|---|---|
+| `a-queued-rival-wins` | 2020 | 4 |
+| `a-post-takes-no-look` | 1020 | 0 |
+| `a-twin-orphans-its-children` | 1161 | 4 |
+| `a-full-disk-denies-a-post` | 1859 | 8 |
+| `a-slow-block-stays` | 1022 | 4 |
+| `no-sync-before-a-200` | none | 0 |
+
+To save builds, these were played from one program with a switch for each change, and not through `./run`.
+32 seeds missed the second twice, since a team that is cut off fills its gateway's queue before a rival is final. The stranger who causes the cut was added for that. The last only made the checker panic, until it searched the disk at each 200.
 
 ### Honest producers run the core too
 
@@ -91,7 +109,7 @@ One scripted test failed: a first block of 2 s went to more than five backers. T
 
 ## What the switch needs
 
-1. **An edge.** `testing/sim/src/gateway` is a model of it: `edge.rs` is the loop, and `log.rs` the log. Each `Ask` is one call of the library. `News` needs the hedging of the gateway's `follow.rs`, and `Ask::Recent` is `confirm_recent`.
+1. **An edge.** `testing/sim/src/gateway` is a model of it: `edge.rs` is the loop, and `log.rs` the log. Each `Ask` is one call of the library. `News` needs the hedging of the gateway's `follow.rs`, and `Ask::Recent` is `confirm_recent`. Like the model, the real log must be marked whole, and report what damage has taken.
 2. **Epochs are the edge's.** It answers from the newest epoch that has the chain. For a post in 1 s during a change, it must answer a look from the closed epoch while the successor proves that it lacks the chain. The core then signs the post again by itself.
 3. **Waits and reads.** `wait=` follows `Tell`. `Producer::status` knows only the gateway's own posts, so the edge asks validators about all others.
 4. **Bounds that the core leaves to the edge:** the room for waiting posts and their bundles, and the jobs that run at once. It should also refuse a post for which the disk has no room, or that gets 500 where it got 503.

@@ -183,6 +183,14 @@ impl Posts {
         self.owed.iter().map(|((gateway, _), id)| (*gateway, *id)).collect()
     }
 
+    pub fn owes(&self, gateway: usize, block: BlockId) -> bool {
+        self.owed.contains_key(&(gateway, self.stories[&block]))
+    }
+
+    pub fn final_number(&self) -> u64 {
+        self.finals.len() as u64
+    }
+
     pub fn is_final(&self, body: Digest) -> bool {
         self.finals.iter().any(|(id, _)| self.stories[id].body == body)
     }

@@ -4,6 +4,7 @@
 mod mishaps;
 mod operator;
 mod owner;
+mod strangers;
 mod team;
 
 use crate::{
@@ -76,7 +77,7 @@ pub(crate) async fn work(producer: Producer) {
     let mut fork = || ChaCha8Rng::seed_from_u64(rng.random());
     let teams = join_all(Vec::from_iter((0..count).map(|at| team::work(yard, at, count, fork()))));
     let mishaps = join_all([0, 1].map(|at| mishaps::strike(yard, at, fork())));
-    let (strays, orders) = (team::post_blindly(yard, fork()), owner::give_orders(yard, fork()));
+    let (strays, orders) = (strangers::post(yard, fork()), owner::give_orders(yard, fork()));
     yard.gateways.iter().for_each(Gateway::start);
     let play = async {
         let (bodies, ..) = futures::join!(teams, mishaps, strays, orders);

@@ -4,7 +4,6 @@
 //! `lost_to`, whatever else it hears.
 
 use super::{Yard, owner::LEAST_LIMIT};
-use futures::future::join_all;
 use lattice_client::{
     Code, Problem,
     wire::{BlockStatus, Stage},
@@ -12,7 +11,7 @@ use lattice_client::{
 use lattice_executor::toy;
 use lattice_producer::{Bundle, Post, Wishes};
 use lattice_protocol::{BlockId, Digest, Head};
-use rand::{Rng, RngExt, seq::IndexedRandom};
+use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::VecDeque, time::Duration};
 
@@ -23,8 +22,8 @@ const MOST_UNDER_WAY: usize = 8;
 const SLOW: Duration = Duration::from_millis(150);
 
 #[derive(Clone)]
-struct Body {
-    bundle: Bundle,
+pub(super) struct Body {
+    pub bundle: Bundle,
     /// It can never be final, or only by luck. It is not sent again once it has lost.
     is_bad: bool,
 }
@@ -57,7 +56,7 @@ struct Team<'a> {
     finals: Vec<Digest>,
 }
 
-fn body(yard: &Yard, rng: &mut ChaCha8Rng, may_be_bad: bool) -> Body {
+pub(super) fn body(yard: &Yard, rng: &mut ChaCha8Rng, may_be_bad: bool) -> Body {
     let is_timed = yard.producer.site.setup.hardware.is_some();
     let [is_slow, is_out_of_fuel, is_large] =
         [(); 3].map(|()| may_be_bad && rng.random_ratio(1, 25));
@@ -97,16 +96,6 @@ pub(super) async fn work(yard: &Yard, at: usize, teams: usize, mut rng: ChaCha8R
     }
 }
 
-/// Posts that overlap, and name no parent. Those cannot be repeated, so each is sent once.
-pub(super) async fn post_blindly(yard: &Yard, mut rng: ChaCha8Rng) {
-    let gap_ms = *[8000, 200_000].choose(&mut rng).expect("gaps");
-    while yard.goes_on_after(rng.random_range(0..gap_ms)).await {
-        let at = rng.random_range(0..2);
-        let posts = [(); 3].map(|()| Post::new(body(yard, &mut rng, false).bundle, None));
-        join_all(posts.map(|post| yard.post(at, post))).await;
-    }
-}
-
 impl Team<'_> {
     fn branch(&mut self) -> Option<&mut Branch> {
         self.filler.as_mut().or(self.own.as_mut())
@@ -131,8 +120,13 @@ impl Team<'_> {
             is_current,
             ..Post::new(sent.body.bundle.clone(), Some(parent.0))
         };
+        let bytes = post.bundle.bytes().clone();
         match self.yard.post(self.at, post).await {
             Some(Ok(status)) => {
+                let (disk, posts) = (&self.yard.disks[self.at], self.yard.posts.lock());
+                let is_safe = !posts.owes(self.at, status.id) || disk.has_synced(&bytes);
+                posts.require(is_safe, || format!("{:?} got 200 before it was synced", status.id));
+                drop(posts);
                 let branch = self.branch().expect("it has posted");
                 (branch.posts[index].block, branch.accepted) =
                     (Some((status.id, status.head)), index + 1);
