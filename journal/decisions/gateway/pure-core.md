@@ -104,7 +104,8 @@ One scripted test failed: a first block of 2 s went to more than five backers. T
 ### Wrong guesses
 
 - We expected the first seeds to find faults in the core. Of the nine that failed, five showed faults of the simulated team. Four stuck after an upgrade while a stand-in took the place of the new terms, and we traced only one of those to it. One team repeated a child for ever, and never looked at its failed parent. A real team can make that mistake.
-- A scripted test found the core's one fault. A block that left the relay chain lost its delivery while its bundle was read again, and with that the reason to ask for its ruling.
+- The first usual batch with recovery found [bug 2440](../../bugs/bug-2440-a-force-gave-up-all-lists.md), which those 1,000 seeds had missed. It took a storm of 300 s.
+- A scripted test found another fault. A block that left the relay chain lost its delivery while its bundle was read again, and with that the reason to ask for its ruling.
 - The first check of refusals asked only whether a final body had ever been accepted. Teams repeat until it is, so that could hardly fail.
 
 ## What the switch needs

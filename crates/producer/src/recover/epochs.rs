@@ -91,6 +91,12 @@ impl Producer {
         }
     }
 
+    /// A force frees one number. Lists that come in time still keep the places of the blocks above it.
+    pub(super) fn may_soon_have_lists(&mut self) -> bool {
+        let Survey::Listing { since_ms, .. } = self.recovery.survey else { return false };
+        !self.is_due(since_ms + COURTESY_MS)
+    }
+
     pub(super) fn mark_whole(&mut self, proven: &Proven) {
         let epoch = proven.epoch();
         if epoch > self.recovery.whole_before.max(1) && self.has_recovered(proven) {

@@ -87,6 +87,9 @@ impl Producer {
     fn heed_force(&mut self, proven: &Proven) {
         let (Some(number), Some(top)) = (self.recovery.forced, self.path.top) else { return };
         if number == top.post.number + 1 {
+            if self.may_soon_have_lists() {
+                return;
+            }
             self.recovery.held.remove(&top.post);
             self.give_up_damaged(top.post);
             self.recovery.survey.abandon();

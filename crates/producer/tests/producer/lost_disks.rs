@@ -87,7 +87,19 @@ fn nothing_new_is_signed_before_a_quorum_has_listed() {
     bench.run(60_000);
     assert_waits(&mut bench, ORIGIN, "--force-block 1");
     bench.restart_forcing(Vec::new(), Some(1));
+    bench.run(10_100);
     assert_eq!(bench.ask(post("new", ORIGIN)).unwrap().number, 1);
+}
+
+/// Bug 2440.
+#[test]
+fn a_force_frees_no_stored_block_above_its_number() {
+    let (mut bench, [first, second]) = after_a_loss(["a", "b"]);
+    bench.restart_forcing(Vec::new(), Some(1));
+    bench.run(100);
+    assert_eq!(bench.ask(post("a", ORIGIN)).unwrap().id, first.id());
+    bench.run(100);
+    assert_eq!(bench.ask(post("new", None)).unwrap().parent, second.id());
 }
 
 #[test]
