@@ -84,6 +84,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | file | what it says | since then |
 |---|---|---|
 | [entries](decisions/consensus/entries.md) | Entries are pushed to every coming leader, and a relay block is pulled on a schedule that no message changes. |  |
+| [halting](decisions/consensus/halting.md) | Halting on a gateway's proof |  |
 | [halts](decisions/consensus/halts.md) | After 32 views without a finalization leaders propose the parent again. Nonces are numbered, and timers are monotonic. |  |
 | [hurried-views](decisions/consensus/hurried-views.md) | A majority's complaints end a stalled view early, where a shorter deadline was not safe |  |
 | [leaders](decisions/consensus/leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |  |
@@ -98,19 +99,30 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [carry-over](decisions/epochs-and-versions/carry-over.md) | The first release's network is sealed, and a successor starts from its snapshot |  |
 | [changing-validators](decisions/epochs-and-versions/changing-validators.md) | A set of validators never changes: it founds a successor |  |
 | [formats](decisions/epochs-and-versions/formats.md) | Every format has a version, and another version is refused and never taken for damage. |  |
+| [one-version](decisions/epochs-and-versions/one-version.md) | One version in one program |  |
+| [retired-keys](decisions/epochs-and-versions/retired-keys.md) | What a later genesis believes of an earlier epoch |  |
+| [revivals](decisions/epochs-and-versions/revivals.md) | A stopped network's keys close it, for a successor that keeps all they can show |  |
 | [switching-on-a-rule](decisions/epochs-and-versions/switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
+| [the-line](decisions/epochs-and-versions/the-line.md) | The line: a block's lasting name |  |
 | [ceremony](decisions/epochs-and-versions/ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](decisions/epochs-and-versions/../aims/thresholds.md) The founders now [vote on the logs](decisions/epochs-and-versions/../../bugs/bug-87-slow-choices.md). |
 
 ## Gateway
 
 | file | what it says | since then |
 |---|---|---|
+| [accepted-receipts](decisions/gateway/accepted-receipts.md) | A receipt passes once |  |
 | [delivery](decisions/gateway/delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
+| [final-or-lost](decisions/gateway/final-or-lost.md) | A post has two ends, and the final block at its number proves each. Every other answer has the team keep its parent. |  |
 | [gateway-follows-proofs](decisions/gateway/gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
 | [history-and-archives](decisions/gateway/history-and-archives.md) | History, archives and receipts |  |
 | [messages](decisions/gateway/messages.md) | Messages: the receiver carries the proof |  |
+| [pure-core](decisions/gateway/pure-core.md) | The gateway's decisions move into one state machine without I/O, which every seed plays. The command does not run it yet. |  |
+| [pure-mail](decisions/gateway/pure-mail.md) | Messages in the gateway's pure core |  |
+| [recovery-in-the-core](decisions/gateway/recovery-in-the-core.md) | How the core recovers a lost, old or damaged log |  |
+| [votes-name-the-producer](decisions/gateway/votes-name-the-producer.md) | An availability vote names the producer's key |  |
 | [what-mail-removes](decisions/gateway/what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | [what-no-gateway-can-mend](decisions/gateway/what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
+| [who-keeps-a-message](decisions/gateway/who-keeps-a-message.md) | Who keeps a message that nobody takes |  |
 | [hand-in](decisions/gateway/hand-in.md) | A producer asks three backers, and tells a frozen one from a busy one by heartbeats. | Replaced by [one state machine](decisions/gateway/delivery.md). |
 
 ## Network
@@ -119,10 +131,12 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 |---|---|---|
 | [https](decisions/network/https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
 | [mesh](decisions/network/mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
+| [one-key-twice](decisions/network/one-key-twice.md) | A peer stays with the process that it has |  |
 | [operating](decisions/network/operating.md) | A validator never founds an empty directory by itself, and stops at any panic. |  |
 | [proxies](decisions/network/proxies.md) | A hand-in asks in one request and sends in the next, so that proxies can carry it |  |
 | [quic](decisions/network/quic.md) | We keep TCP, since QUIC saves a checker about 60 ms and takes three to four times the CPU for each message. |  |
 | [strangers](decisions/network/strangers.md) | A peer proves itself in its first bytes, and each chain's hand-ins have places of their own. |  |
+| [tokens-in-plain-text](decisions/network/tokens-in-plain-text.md) | A token crosses a network in plain text only if the operator says so |  |
 | [warm-mesh](decisions/network/warm-mesh.md) | A small network keeps its connections warm |  |
 | [warm-uploads](decisions/network/warm-uploads.md) | A hand-in is begun ahead of its block and carries padding meanwhile, so that TCP's window stays open. |  |
 
@@ -135,6 +149,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [current-reads](decisions/reads/current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
 | [expiry](decisions/reads/expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
 | [proven-stages](decisions/reads/proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
+| [signed-words](decisions/reads/signed-words.md) | Signing what has no proof |  |
 
 ## Rules
 
@@ -147,6 +162,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [interpreter](decisions/rules/interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
 | [metered-modules](decisions/rules/metered-modules.md) | A module counts its own fuel and stack |  |
 | [orders](decisions/rules/orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
+| [terms-and-next](decisions/rules/terms-and-next.md) | Plain terms, and the next ones |  |
 | [executor](decisions/rules/executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](decisions/rules/interpreter.md). |
 
 ## Storage
@@ -206,6 +222,14 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | file | what it says | since then |
 |---|---|---|
 | [arguments-checked](reviews/arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
+| [changed-tests-final-or-lost](reviews/changed-tests-final-or-lost.md) | The tests that changed when a post came to be called lost only for a final block. |  |
+| [changed-tests-gateway-core](reviews/changed-tests-gateway-core.md) | Tests changed for the gateway's core |  |
+| [changed-tests-mail](reviews/changed-tests-mail.md) | Tests that changed when validators began to keep messages |  |
+| [changed-tests-migrate](reviews/changed-tests-migrate.md) | Tests that changed when `lattice migrate` replaced the carry-over |  |
+| [changed-tests-orders](reviews/changed-tests-orders.md) | Tests changed for plain terms |  |
+| [changed-tests-recovery](reviews/changed-tests-recovery.md) | Tests that changed with the fixes of a gateway's recovery |  |
+| [changed-tests-trust](reviews/changed-tests-trust.md) | Tests changed for signed words, halts and retired keys |  |
+| [changed-tests-versions](reviews/changed-tests-versions.md) | Tests changed for one version |  |
 | [hand-over-new-user](reviews/hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
 | [hand-over-review](reviews/hand-over-review.md) | Somebody who wrote none of the last changes tried to break each, found four bugs, and read each changed test. |  |
 | [milder-checks](reviews/milder-checks.md) | The checks that had become milder by version 2, each read against its earlier form. |  |

@@ -43,7 +43,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [33](bug-33-skipped-views.md) | A long run of skipped views filled memory and disk. | fixed |
 | [34](bug-34-buried-event-loops.md) | Messages within their budgets buried an event loop. | fixed |
 | [35](bug-35-thin-link-catch-up.md) | A validator on a thin link did not catch up. | fixed |
-| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | **fixed in part** |
+| [36](bug-36-a-third-fenced.md) | With a third fenced at once, the network stops for good. | fixed |
 | [37](bug-37-panics-and-exits.md) | The guard against a module's panic did nothing, and exits went unexplained. | fixed |
 | [38](bug-38-thin-links.md) | `thin-links` breaks the 60 s. | **fixed in part** |
 | [39](bug-39-waits-for-backers.md) | A chain's waits for its backers added up. | **fixed in part** |
@@ -215,7 +215,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [281](bug-281-empty-slices.md) | A starved worker was stopped before it had run. | fixed |
 | [300](bug-300-a-fork-under-outgoing-rules.md) | After an upgrade, a gateway with a new disk forks its stored blocks. | fixed |
 | [301](bug-301-an-undone-upgrade.md) | Undoing an upgrade drops queued blocks. | fixed |
-| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | **fixed in part** |
+| [303](bug-303-a-fifth-upgrade.md) | A fifth upgrade drops a block that is still queued. | fixed |
 | [315](bug-315-failover-behind-a-balancer.md) | Behind a TCP balancer, a failover cost up to 16 minutes. | fixed |
 | [316](bug-316-a-silent-first-address.md) | A name's silent first address hid its working second one. | fixed |
 | [317](bug-317-an-outage-ends-event-sources.md) | A minute's outage ended every EventSource for good. | fixed |
@@ -274,7 +274,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
 | [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | fixed |
 | [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **fixed in part** |
-| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
+| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | fixed |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
 | [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
 | [900](bug-900-a-restored-chunk-left-unlisted.md) | A new disk could restore a listed chunk and leave it out of its own list. | fixed |
@@ -299,7 +299,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1016](bug-1016-a-revoked-key-comes-back.md) | A carry-over brought back a revoked producer's key. | fixed |
 | [1017](bug-1017-stage-denies-old-block.md) | After a change, the stage of a final block is denied. | fixed |
 | [1018](bug-1018-unread-mail.md) | The inbox and `receive` said that no message waits while payments did. | fixed |
-| [1019](bug-1019-a-rejected-order-comes-back.md) | A rejected order took effect later. | **fixed in part** |
+| [1019](bug-1019-a-rejected-order-comes-back.md) | A rejected order took effect later. | fixed |
 | [1020](bug-1020-sibling-of-a-final-block.md) | A distant gateway signed a sibling of a final block. | fixed |
 | [1021](bug-1021-lost-approvals.md) | After 9 s without packets, chains stopped becoming final. | fixed |
 | [1022](bug-1022-a-cut-of-time.md) | An order cut a block's time, and the chain stopped behind its queue. | fixed |
@@ -319,7 +319,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1142](bug-1142-offenders-after-a-change.md) | Offenders are misnamed or forgotten after a change. | fixed |
 | [1143](bug-1143-idle-tips-are-left-behind.md) | Retirement leaves an idle chain's proof behind. | fixed |
 | [1144](bug-1144-a-lapsed-genesis.md) | A gateway waits for an epoch that lapsed. | fixed |
-| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | **fixed in part** |
+| [1150](bug-1150-a-drop-undoes-an-upgrade.md) | A dropped block undoes an upgrade. | fixed |
 | [1151](bug-1151-a-dispute-on-trial.md) | A dispute vanishes when its block lapses. | **fixed in part** |
 | [1152](bug-1152-a-fetch-for-every-view.md) | A validator that returns opens a fetch for every view that it missed. | fixed |
 | [1160](bug-1160-dropped-mail.md) | A dropped block's envelope took the place of a final block's letters. | fixed |
@@ -358,11 +358,11 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1280](bug-1280-limits-of-a-slowed-chain.md) | `chain limits` called a good order incomplete. | fixed |
 | [1281](bug-1281-a-discounted-time.md) | `chain check` gave a discounted time as the true one. | fixed |
 | [1300](bug-1300-unreachable-successor.md) | A change completed although clients could not reach the new validators. | fixed |
-| [1301](bug-1301-a-seal-drops-a-queue.md) | A seal dropped the queue of a gateway that still ran. | **fixed in part** |
+| [1301](bug-1301-a-seal-drops-a-queue.md) | A seal dropped the queue of a gateway that still ran. | fixed |
 | [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | **fixed in part** |
 | [1321](bug-1321-too-little-link.md) | With a third of the link that the load needs, accepted blocks wait over 60 s. | **fixed in part** |
 | [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
-| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **open** |
+| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | fixed |
 | [1342](bug-1342-doubt-after-a-restart.md) | A short outage left a repeated post in doubt. | fixed |
 | [1360](bug-1360-outbox-order.md) | The outbox read its files in the order of blocks. | fixed |
 | [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
@@ -385,7 +385,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1525](bug-1525-a-stale-inbox.md) | The inbox missed messages that were final. | fixed |
 | [1526](bug-1526-a-final-repeat.md) | After a failover, the repeat of a final bundle got 409. | fixed |
 | [1527](bug-1527-posts-held-up-a-crossing.md) | Posts kept a gateway from following a change of validators. | fixed |
-| [1528](bug-1528-a-message-before-a-lost-one.md) | A kept message could not be taken after a change of validators. | **fixed in part** |
+| [1528](bug-1528-a-message-before-a-lost-one.md) | A kept message could not be taken after a change of validators. | fixed |
 | [1529](bug-1529-too-old-and-revived.md) | A restart revived a block that was dropped as too old. | fixed |
 | [1540](bug-1540-a-second-join.md) | A second `change join` deleted the running validator's genesis. | fixed |
 | [1541](bug-1541-an-interrupted-import.md) | A gateway that was killed during an import never started again. | fixed |
@@ -405,7 +405,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1563](bug-1563-a-removed-authority.md) | A removed authority stayed believed. | fixed |
 | [1570](bug-1570-a-rejected-upgrade-dropped-a-queue.md) | A rejected `chain upgrade --from` dropped queued blocks. | fixed |
 | [1571](bug-1571-a-block-freed-no-room.md) | After new limits, a block freed no room. | fixed |
-| [1572](bug-1572-replaced-rules-came-back.md) | A replaced module came back after 16 blocks under the new one. | **fixed in part** |
+| [1572](bug-1572-replaced-rules-came-back.md) | A replaced module came back after 16 blocks under the new one. | fixed |
 | [1573](bug-1573-a-long-queue-after-a-change.md) | After a change of validators, an upgrade dropped the end of a long queue. | **fixed in part** |
 | [1574](bug-1574-an-overrun-quota.md) | An owner overran its module quota. | fixed |
 | [1575](bug-1575-a-named-start-floated.md) | A drop brought an upgrade before the block that its owner named. | fixed |
@@ -427,7 +427,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **fixed in part** |
 | [1620](bug-1620-a-damaged-queued-block.md) | One damaged queued block kept a gateway from starting. | fixed |
 | [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | fixed |
-| [1622](bug-1622-refused-by-new-rules.md) | A standby refused a bundle that then became final. | **fixed in part** |
+| [1622](bug-1622-refused-by-new-rules.md) | A standby refused a bundle that then became final. | fixed |
 | [1623](bug-1623-an-import-skipped-files.md) | An archive's import passed over files that it could not read. | fixed |
 | [1624](bug-1624-a-damaged-letter.md) | A repeated import got 200 and left a damaged letter on disk. | fixed |
 | [1625](bug-1625-holes-in-a-restore.md) | Five holes in the restoring of a gateway's backup. | fixed |
@@ -435,7 +435,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1627](bug-1627-a-slow-earlier-epoch.md) | A new disk gave up an earlier epoch's blocks after 15 s. | fixed |
 | [1628](bug-1628-a-token-for-all.md) | A gateway accepted a token file that any user could read. | fixed |
 | [1629](bug-1629-trials-wait-for-each-other.md) | A chain's trial waited for another chain's. | **fixed in part** |
-| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | **fixed in part** |
+| [1630](bug-1630-a-deep-cut.md) | After a deep cut of the bundles, the blocks that it spares wait for minutes. | fixed |
 | [1640](bug-1640-an-old-orphan.md) | A liar could have an earlier epoch's orphan called `received`. | fixed |
 | [1641](bug-1641-status-in-an-outage.md) | `lattice status` printed an age from before its wait, and a gateway advised a risk. | fixed |
 | [1642](bug-1642-a-flood-of-posts.md) | Nothing limited the rate of posts. | **fixed in part** |
@@ -462,7 +462,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1705](bug-1705-an-owner-holds-up-the-signing.md) | One owner's repeated orders hold up `change sign`. | fixed |
 | [1720](bug-1720-a-drill-switched-off-too-soon.md) | A drill blamed honest validators when an epoch retired. | fixed |
 | [1721](bug-1721-memory-that-seemed-to-leak.md) | A calm validator's memory kept growing. | fixed |
-| [1722](bug-1722-a-stamp-outside-the-root.md) | The state's root leaves out a field that a rule reads. | **fixed in part** |
+| [1722](bug-1722-a-stamp-outside-the-root.md) | The state's root leaves out a field that a rule reads. | fixed |
 | [1740](bug-1740-remembered-moves.md) | A gateway's remembered moves overrode a current genesis. | fixed |
 | [1741](bug-1741-old-moves-replayed.md) | A liar's replay of old moves sent a gateway to dead addresses. | fixed |
 | [1742](bug-1742-moves-after-a-restore.md) | A restored gateway called the validators before it recalled their moves. | fixed |
@@ -495,7 +495,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1853](bug-1853-stored-behind-a-twin.md) | A standby refused the second of two stored blocks. | fixed |
 | [1854](bug-1854-two-takes-at-once.md) | A waiting post got 200 for a twin that took other messages. | fixed |
 | [1855](bug-1855-an-undecided-parent.md) | `/prepare` called an undecided parent expired. | fixed |
-| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | **open** |
+| [1856](bug-1856-a-forgotten-wish.md) | After a restart, a second envelope gets 409 where it got 200. | fixed |
 | [1857](bug-1857-a-new-chain-waits.md) | A chain that was registered after a change waits for the old validators. | fixed |
 | [1858](bug-1858-an-overdrawn-burst.md) | Heavy blocks of a slow chain waited over a minute. | fixed |
 | [1859](bug-1859-a-standby-with-a-full-disk.md) | A standby with a full disk called a stored block untaken. | fixed |
@@ -547,12 +547,12 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1966](bug-1966-small-files-reached-a-late-disk.md) | A validator's small files reached a disk that was mounted late. | fixed |
 | [1980](bug-1980-making-room-was-charged-as-a-module.md) | The order that makes room for a module was charged like a new module. | fixed |
 | [1981](bug-1981-cascade-heavy-recovers-later.md) | `cascade-heavy` recovers later than on 17f47d9e. | **open** |
-| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | **open** |
-| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | **open** |
+| [2000](bug-2000-a-cut-that-was-called-off.md) | A distant cut that was called off left its mean bundle. | fixed |
+| [2001](bug-2001-a-raise-forgot-a-chosen-mean.md) | A raise of the bundles forgot a mean that the registrar chose. | fixed |
 | [2002](bug-2002-a-waiting-cut-and-a-plan.md) | `join` endorsed a plan that only a waiting cut would have made fit. | fixed |
-| [2020](bug-2020-refused-for-a-queued-rival.md) | A body got `wrong-parent` for a rival that was only queued, and became final. | **fixed in part** |
+| [2020](bug-2020-refused-for-a-queued-rival.md) | A body got `wrong-parent` for a rival that was only queued, and became final. | fixed |
 | [2021](bug-2021-a-twins-proof-and-a-losers-bundle.md) | `/letters` joined a twin's proof with the loser's bundle. | fixed |
-| [2022](bug-2022-a-repeats-stage-in-an-outage.md) | In an outage, a repeat got 200 with a stage that was out of date. | **fixed in part** |
+| [2022](bug-2022-a-repeats-stage-in-an-outage.md) | In an outage, a repeat got 200 with a stage that was out of date. | fixed |
 | [2023](bug-2023-an-old-count-of-taken-messages.md) | After a restart, an earlier parent's inbox counted too few messages. | fixed |
 | [2024](bug-2024-two-verifiers-and-an-edited-genesis.md) | The two verifiers disagreed on edited genesis files. | fixed |
 | [2040](bug-2040-one-damaged-letter.md) | One damaged file made the outbox call all later messages lost. | fixed |
@@ -569,20 +569,20 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2062](bug-2062-a-failed-read-strands-messages.md) | One failed read made the outbox pass over sound messages. | fixed |
 | [2063](bug-2063-an-empty-import.md) | Messages were called lost while the backup was not mounted. | fixed |
 | [2064](bug-2064-stored-on-the-parents-twin.md) | A body that was stored on its parent's twin still got `wrong-parent`. | fixed |
-| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | **fixed in part** |
+| [2070](bug-2070-a-hidden-raise.md) | A cut of memory that was called off during a seal came back. | fixed |
 | [2071](bug-2071-an-upgrade-and-an-unseal.md) | `unseal` gave an owner's upgrade more memory than its allowance. | fixed |
 | [2072](bug-2072-a-stuck-bundle-size.md) | `unseal` left the next blocks cut, which dropped a queued one. | fixed |
-| [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | **fixed in part** |
-| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | **fixed in part** |
-| [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | **open** |
+| [2073](bug-2073-a-cut-brought-forward.md) | A cut that is brought forward during a seal waits again. | fixed |
+| [2074](bug-2074-an-archive-that-is-still-restored.md) | A restored archive gives 410 for blocks that it later serves. | fixed |
+| [2075](bug-2075-a-stored-block-behind-an-old-silence.md) | A new disk waits for validators that never had its chain. | fixed |
 | [2080](bug-2080-a-large-module-kept-out.md) | One owner's small upgrades kept another's large module out. | fixed |
 | [2081](bug-2081-a-read-of-an-absent-archive.md) | A read while the archive's disk was away made blocks count as lost. | fixed |
 | [2082](bug-2082-a-mailbox-after-a-pause.md) | After a long pause, a missing mailbox was not counted. | fixed |
 | [2090](bug-2090-a-letter-for-two.md) | A file of letters that came back was deleted too early. | fixed |
 | [2091](bug-2091-a-kept-mean-after-two-cuts.md) | After two cuts, a kept mean held back a raise again. | fixed |
 | [2092](bug-2092-a-chosen-mean-fell.md) | Calling off a cut lowered a chosen mean. | fixed |
-| [2093](bug-2093-rivals-hold-the-room.md) | Rivals that wait for their refusal hold the room for uploads. | **open** |
-| [2095](bug-2095-a-cut-below-mail.md) | A cut below the least limits for mail stops a chain, despite a raise. | **open** |
+| [2093](bug-2093-rivals-hold-the-room.md) | Rivals that wait for their refusal hold the room for uploads. | fixed |
+| [2095](bug-2095-a-cut-below-mail.md) | A cut below the least limits for mail stops a chain, despite a raise. | fixed |
 | [2100](bug-2100-the-outbox-and-stranded-messages.md) | The outbox gave 410 at a stranded message, and hid the later ones. | fixed |
 | [2101](bug-2101-a-rejection-that-was-read-late.md) | A command believed a stale rejection that it read late. | fixed |
 | [2120](bug-2120-a-restore-without-marks.md) | A restored archive called its proofless blocks expired. | fixed |
@@ -593,7 +593,16 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2142](bug-2142-a-paused-gateway-without-threads.md) | A gateway ended after a pause if its host could start no thread. | fixed |
 | [2160](bug-2160-scaled-runs-draw-anew.md) | The test of scaled bundles compared two different draws. | fixed |
 | [2180](bug-2180-a-shorter-queue.md) | A gateway queues fewer blocks than was promised. | **open** |
-| [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | **open** |
-| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **open** |
+| [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | fixed |
+| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | fixed |
 | [2183](bug-2183-a-short-deep-overload.md) | In a short, deep overload a chain gets under half the mean service. | **open** |
-| [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | **open** |
+| [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | fixed |
+| [2300](bug-2300-a-fetched-proof-was-refused.md) | `lattice verify` refused what `lattice fetch --proof` had just written. | fixed |
+| [2320](bug-2320-a-final-body-with-another-head.md) | A final body got `wrong-parent` for naming another head. | fixed |
+| [2321](bug-2321-a-failed-id-freed-its-body.md) | A parent that had failed under one id made its children lost. | fixed |
+| [2322](bug-2322-submit-could-not-be-repeated.md) | `lattice submit` could not be repeated safely. | fixed |
+| [2323](bug-2323-lost-after-an-undone-upgrade.md) | A final body could be called lost after an upgrade to mail was undone. | fixed |
+| [2324](bug-2324-a-chain-called-events.md) | A chain called `events` finalized nothing. | fixed |
+| [2380](bug-2380-one-proxy-for-all.md) | One proxy counts as all validators. | fixed |
+| [2381](bug-2381-all-restored.md) | Restoring all backups forks the chains silently. | **fixed in part** |
+| [2440](bug-2440-a-force-gave-up-all-lists.md) | A force of one number let a sibling in at a later one. | fixed |
