@@ -55,8 +55,10 @@ pub fn hand_in(world: &mut World, rng: &mut ChaCha8Rng) {
 pub fn real_chain_updates(world: &World, rng: &mut ChaCha8Rng) -> Vec<ChainUpdate> {
     let (owner, model) = (SigningKey::new(&world.registrar).public(), &world.producers[0].chain);
     let name = format!("spare-{}", rng.random_range(0..4)).parse().expect("a good name");
-    let mut chain_updates =
-        vec![lattice_relay::testing::register(Registration::new(name, owner, model.rules.clone()))];
+    let mut chain_updates = vec![ChainUpdate::RegisterUntil {
+        registration: Registration::new(name, owner, model.rules.clone()),
+        last_height: u64::MAX,
+    }];
     let Some(state) = world.handle(2).map(|handle| handle.state()) else { return chain_updates };
     if let Some(own) = state.chains().filter(|chain| chain.owner == owner).choose(rng) {
         let (chain, sequence, rules) = (own.name.clone(), own.sequence, model.rules.clone());
