@@ -114,6 +114,17 @@ fn a_liars_answer_to_one_fetch_opens_no_further_ones() {
 /// No finalization can come until the absent validator votes, so it must not wait for one.
 #[test]
 fn a_validator_that_a_quorum_needs_crosses_a_long_run_of_skipped_views() {
+    cross_with_a_liar_silent_once(|net| net.rotation.leader(net.last_signed(0)) == LIAR);
+}
+
+/// The deadline is long by then, and a silent leader adds a whole one to the crossing.
+#[test]
+#[should_panic(expected = "not in time: all advance")] // Open bug 2301.
+fn it_crosses_as_soon_if_the_silent_one_leads_next() {
+    cross_with_a_liar_silent_once(|_| true);
+}
+
+fn cross_with_a_liar_silent_once(is_its_moment: fn(&Net) -> bool) {
     share_signature_work();
     run(4, 1155, async |net| {
         net.advance(1, 3000).await;
@@ -123,9 +134,7 @@ fn a_validator_that_a_quorum_needs_crosses_a_long_run_of_skipped_views() {
                 if About::read(&vote).is_some_and(|about| about.kind != Kind::Nullify));
             (lane != Lane::Engine || !endorses).then_some(message)
         });
-        // The deadline is long by now, and a silent leader would add a whole one to the crossing.
-        let has_just_led = |net: &Net| net.rotation.leader(net.last_signed(0)) == LIAR;
-        while net.last_signed(0) < VIEWS || !has_just_led(net) {
+        while net.last_signed(0) < VIEWS || !is_its_moment(net) {
             net.sleep(1000).await;
         }
         net.world().frozen.insert(LIAR);
