@@ -228,6 +228,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [changed-tests-migrate](reviews/changed-tests-migrate.md) | Tests that changed when `lattice migrate` replaced the carry-over |  |
 | [changed-tests-orders](reviews/changed-tests-orders.md) | Tests changed for plain terms |  |
 | [changed-tests-recovery](reviews/changed-tests-recovery.md) | Tests that changed with the fixes of a gateway's recovery |  |
+| [changed-tests-second-reading](reviews/changed-tests-second-reading.md) | A second reading of the tests that changed since aaa20719 |  |
 | [changed-tests-trust](reviews/changed-tests-trust.md) | Tests changed for signed words, halts and retired keys |  |
 | [changed-tests-versions](reviews/changed-tests-versions.md) | Tests changed for one version |  |
 | [hand-over-new-user](reviews/hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
@@ -243,6 +244,8 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [promises-with-messages-and-archives](reviews/promises-with-messages-and-archives.md) | The promises with messages, archives and proven stages |  |
 | [review-of-53d84b8](reviews/review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |  |
 | [review-of-f62fe12](reviews/review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
+| [review-of-halts-anchors-and-revivals](reviews/review-of-halts-anchors-and-revivals.md) | Review of halts, anchors and revivals |  |
+| [review-of-terms-lines-and-keepers](reviews/review-of-terms-lines-and-keepers.md) | Review of terms, lines and keepers: a lost message, a false `lost_to`, and two siblings |  |
 | [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [changed-tests](reviews/changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
 | [review](reviews/review.md) | Newcomers read the code, and we list what they found and [what was open then](reviews/review.md#what-was-open-then). | The README has the [known issues](reviews/../../docs/known-issues.md). |

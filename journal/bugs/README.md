@@ -598,6 +598,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2183](bug-2183-a-short-deep-overload.md) | In a short, deep overload a chain gets under half the mean service. | **open** |
 | [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | fixed |
 | [2300](bug-2300-a-fetched-proof-was-refused.md) | `lattice verify` refused what `lattice fetch --proof` had just written. | fixed |
+| [2301](bug-2301-a-silent-leader-after-a-long-stall.md) | After a long stall, a silent leader costs a whole long deadline. | **open** |
 | [2320](bug-2320-a-final-body-with-another-head.md) | A final body got `wrong-parent` for naming another head. | fixed |
 | [2321](bug-2321-a-failed-id-freed-its-body.md) | A parent that had failed under one id made its children lost. | fixed |
 | [2322](bug-2322-submit-could-not-be-repeated.md) | `lattice submit` could not be repeated safely. | fixed |

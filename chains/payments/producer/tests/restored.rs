@@ -34,7 +34,7 @@ impl Chain {
         let lines: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         let url = lines[0].split(' ').nth(1).unwrap();
         let ok = |json: serde_json::Value| (200, json.to_string().into());
-        if let Some((_, head)) = url.split_once("&head=") {
+        if let Some(head) = url.split('&').find_map(|pair| pair.strip_prefix("head=")) {
             let length = lines.iter().find_map(|line| line.strip_prefix("content-length: "));
             let mut bundle = vec![0; length.unwrap().parse().unwrap()];
             reader.read_exact(&mut bundle).unwrap();

@@ -99,7 +99,8 @@ fn last_home(epoch: usize) -> String {
 fn plan(epoch: usize, names: &[&str], options: &str) -> String {
     let (last, cards) = (last_home(epoch), names.join(".card "));
     format!(
-        "new ceremony plan --folder shared --follows 0/{last}/genesis.json {options} {cards}.card"
+        "new ceremony plan --folder shared --follows 0/{last}/genesis.json --trust-leavers \
+         {options} {cards}.card"
     )
 }
 
