@@ -405,3 +405,40 @@ fn a_second_process_with_a_key_is_refused_until_the_first_has_gone() {
         assert_eq!(copy.links.refusers(), 1);
     });
 }
+
+/// Passes bytes on. Once its first caller has gone, it goes on with junk that never fills a record.
+async fn dripping_relay(port: TcpListener, to: SocketAddr) {
+    for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
+        let (mut near, _) = port.accept().await.unwrap();
+        let mut far = TcpStream::connect(to).await.unwrap();
+        tokio::spawn(async move {
+            let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+                (near.split(), far.split());
+            tokio::select! {
+                _ = tokio::io::copy(&mut from_near, &mut to_far) => {}
+                _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+            }
+            let mut junk = 10_000_u32.to_le_bytes().to_vec();
+            while is_first && far.write_all(&junk).await.is_ok() {
+                junk = vec![0];
+                sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn junk_on_a_dead_connection_is_no_sign_of_life() {
+    test(|context| async move {
+        let (mut ports, addresses) = ports(3);
+        tokio::spawn(dripping_relay(ports.remove(2), addresses[1]));
+        let advertised = [addresses[0], addresses[2]];
+        let start = |index, port| mesh::start(&context, port, config(index, &advertised)).unwrap();
+        let mut networks = vec![start(0, ports.remove(0)), start(1, ports.remove(0))];
+        all_connected(&networks).await;
+        drop(networks.remove(0));
+        let restarted = start(0, self::ports(1).0.remove(0));
+        until(|| restarted.links.connected(1) || restarted.links.refusers() > 0).await;
+        assert_eq!(restarted.links.refusers(), 0);
+    });
+}

@@ -8,9 +8,11 @@ use lattice_producer::recover::{Lists, Page};
 use lattice_protocol::{SignedHeader, ValidatorIndex};
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const PAGE_TIME: Duration = Duration::from_secs(30);
+/// A force frees one number. Lists that come in this time keep the places of the blocks above it.
+const FORCED_TIME: Duration = Duration::from_secs(10);
 const PAGE_BYTES: usize = 128 << 10;
 
 impl Gateway {
@@ -29,7 +31,15 @@ impl Gateway {
             if self.ledger.borrow().alive.range(next..).next().is_none() {
                 self.give_up_damaged(next).await;
             }
-            return Vec::new();
+            let (own, earlier) = tokio::join!(
+                timeout(FORCED_TIME, self.list_held(&self.client, terms)),
+                timeout(FORCED_TIME, self.list_earlier(terms))
+            );
+            let (mut own, mut earlier) = (own.unwrap_or_default(), earlier.unwrap_or_default());
+            own.retain(|it| it.body.number != next);
+            earlier.retain(|it| it.number != next);
+            self.change(|ledger| ledger.earlier = earlier);
+            return own;
         }
         let why = "the gateway waits for a quorum of validators with whole disks to list the blocks \
                    that they hold; `lattice status` names those that do not answer";

@@ -109,6 +109,10 @@ impl Gateway {
             };
             return Ok(own_end(header, &why));
         }
+        // On an idle chain the final tip never reaches the descendants of a lost block.
+        if let Ok(Some(Fate::Lost(to))) = self.fate(status.id).await {
+            return Ok(own_end(header, &Undelivered::Lost { to, is_sibling: false }));
+        }
         let _turn = self.fetches.acquire().await;
         match timeout(PATIENCE, self.questions.client.bundle(status.id)).await {
             Ok(Err(error)) if matches!(error.code(), Some(Code::UnknownBlock | Code::NoRecord)) => {

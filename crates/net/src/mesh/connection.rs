@@ -163,7 +163,6 @@ impl<'a> Connection<'a> {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }
             (self.has_heard, self.heard_at) = (true, Instant::now());
-            self.peer.seat.on_heard();
             turn_bytes += fresh.filled().len();
             self.shared.metrics.received_bytes.inc_by(fresh.filled().len() as u64);
             self.take_bytes(fresh.filled_mut())?;
@@ -197,6 +196,8 @@ impl<'a> Connection<'a> {
 
     fn take_record(&mut self, record: &mut [u8]) -> Result<(), Violation> {
         let mut frames = self.receiving.open(record)?;
+        // Anybody on the path can send bytes. Only the peer's process can seal them.
+        self.peer.seat.on_heard();
         if frames.is_empty() {
             self.count_probe()?;
             self.owes_probe |= self.index < self.shared.me;
