@@ -106,10 +106,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = dir.prefix("lattice-drill-").disable_cleanup(args.keep).tempdir_in(parent)?;
     let play = async {
         let mut run = Run::start(scenario, dir.path(), hosts, args.fit.into()).await?;
-        let record = run.play().await?;
-        write(args.record.as_deref(), serde_json::to_string(&record)?)?;
+        let record = run.play().await.and_then(|record| {
+            write(args.record.as_deref(), serde_json::to_string(&record)?)?;
+            Ok(record)
+        });
+        // Also after a failure, since the others' records need this host's validators.
         run.leave().await;
-        anyhow::Ok(record)
+        record
     };
     let record: HostRecord = tokio::runtime::Runtime::new()?.block_on(async {
         let stop = lattice_node::stop_signal()?;

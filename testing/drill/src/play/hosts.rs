@@ -5,7 +5,7 @@
 
 use crate::{link::Place, plan::Plan, scenario::Region};
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use lattice_devnet::machine::Ports;
 use lattice_protocol::{Digest, ValidatorIndex};
 use std::{
@@ -20,6 +20,10 @@ use tokio::{
 
 /// How long a host that has finished keeps its validators up for the others.
 const LINGER: Duration = Duration::from_secs(240);
+/// A call that a full port has half accepted is never answered, nor reset when that port closes.
+const ANSWER_TIME: Duration = Duration::from_secs(4);
+/// If all hosts called all others each second, they would load those that are still measuring.
+const ASKED_AT_ONCE: usize = 32;
 
 /// The machines of a drill. All are given the same, but for `place`.
 #[derive(Clone, Debug)]
@@ -132,22 +136,26 @@ impl Layout {
         })
     }
 
-    /// It has no time limit, since a host that is slow to answer may be the busiest.
+    /// A host that is slow to answer may be the busiest, so silence counts as busy.
     async fn is_busy(&self, place: usize) -> bool {
         let address = (self.hosts.names[place].as_str(), self.busy_port(place));
-        let Ok(mut stream) = TcpStream::connect(address).await else { return false };
-        let mut sign = [0; 32];
-        stream.read_exact(&mut sign).await.is_ok() && sign == self.busy_sign()
+        let ask = async {
+            let Ok(mut stream) = TcpStream::connect(address).await else { return false };
+            let mut sign = [0; 32];
+            stream.read_exact(&mut sign).await.is_ok() && sign == self.busy_sign()
+        };
+        timeout(ANSWER_TIME, ask).await.unwrap_or(true)
     }
 
     /// Waits until no host is busy, or for [`LINGER`].
     pub async fn wait_for_the_others(&self) {
-        let idle = async |place| {
-            while self.is_busy(place).await {
+        let idle = async |step| {
+            while self.is_busy((self.hosts.place + step) % self.count()).await {
                 sleep(Duration::from_secs(1)).await;
             }
         };
-        let _ = timeout(LINGER, join_all((0..self.count()).map(idle))).await;
+        let all = stream::iter(0..self.count()).for_each_concurrent(ASKED_AT_ONCE, idle);
+        let _ = timeout(LINGER, all).await;
     }
 }
 
@@ -164,4 +172,17 @@ async fn a_host_that_has_begun_its_next_drill_is_not_busy_with_the_last() {
     assert!(!next.is_busy(0).await);
     tokio::spawn(next.show_busy().await.unwrap());
     assert!(next.is_busy(0).await && !last.is_busy(0).await);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_call_that_is_never_answered_does_not_outlast_its_host() {
+    let ports = Ports::reserve(1).unwrap();
+    let (names, first_port) = (vec!["127.0.0.1".into()], ports.numbers[0]);
+    let hosts = Hosts { names, place: 0, start_at_ms: 0, secret: String::new(), first_port };
+    let layout = Layout::new(Some(hosts), 0).unwrap();
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, first_port)).await.unwrap();
+    let host = async move { listener.accept().await.unwrap() };
+    let (_silent, waited) = tokio::join!(host, timeout(LINGER / 8, layout.wait_for_the_others()));
+    assert!(waited.is_ok());
 }
