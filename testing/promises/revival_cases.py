@@ -1,11 +1,13 @@
 """A network of this release stops for good, and `lattice migrate` revives it. cases.py runs them."""
 
+import contextlib
 import shutil
 import subprocess
 import time
 
 from acts import each
 from halt_cases import all_halt, back_up, restore
+from kept_mail_cases import change_validators
 from mail_cases import is_sound
 from net import LATTICE, Net, Server, at_once
 from postman import until
@@ -126,6 +128,21 @@ def revived_after_a_fork(net: Net) -> bool:
     return bool(net.cli("submit", "first", "bundle", "--key", "a.key")["got"]["number"] == 4)
 
 
+def submit(net: Net, chain: str) -> str:
+    """Gives the final block's id, and leaves its proof in CHAIN.json."""
+    (net.folder / "bundle").write_bytes(b"\0\0")
+    return str(net.cli("submit", chain, "bundle", "--key", "a.key", "--proof", f"{chain}.json")["got"]["id"])
+
+
+def expect_to_wait(net: Net, validators: list[Server], folder: str = "revival") -> None:
+    def waits(it: Server) -> None:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            words = "join", "--config", it.home / "config.toml", "--folder", meeting(net, folder)
+            raise AssertionError(migrate(net, *words, life_s=3 * len(validators)))
+
+    at_once(waits, validators)
+
+
 def refusal_to_start(config: object) -> str:
     done = subprocess.run([LATTICE, "validator", "--config", str(config)], capture_output=True, text=True, timeout=20)
     assert done.returncode, done
@@ -161,6 +178,55 @@ def a_reviver_never_returns(net: Net) -> bool:
     assert "never vote" in migrate(net, "withdraw", "--config", first.home / "spare.toml").stderr
     team.moves_within(30)
     return have_kept_all(net, [team], net.v, 10)
+
+
+@case("landing")
+def revived_after_a_withdrawal(net: Net) -> bool:
+    """Bug 2600. One operator joins, withdraws and votes on. Later only its disk has the newest final block."""
+    net.n = 4
+    net.found()
+    net.register("a")
+    first, config = net.v[0], net.v[0].home / "config.toml"
+    first.kill()
+    expect_to_wait(net, [first])
+    # A liar shows the first report again, in another folder.
+    shutil.copytree(meeting(net), net.folder / "copied")
+    must_migrate(net, "withdraw", "--config", config)
+    assert must_migrate(net, "status", "--genesis", net.genesis, "--folder", meeting(net))["missing"] == [0, 1, 2, 3]
+    first.start()
+    assert first.whole()
+    back_up(net)
+    block = submit(net, "a")
+    until("it is known", lambda: net.ask(first, f"/v1/blocks/{block}/proof")["status"] == 200), time.sleep(1)
+    each(Server.kill, net.v), each(Server.roll_back, net.v[1:])
+    expect_to_wait(net, net.v[1:], "copied")
+    account, _ = revive(net, net.v, folder="copied")
+    return bool(account["tips"]["a"] == [1, block] and not account["reverted"])
+
+
+@case("landing")
+def no_second_successor(net: Net) -> bool:
+    """Bug 2601. A closed epoch's validators come back from backups that are older than the change."""
+    net.n = 4
+    net.found()
+    net.register("a")
+    old = list(net.v)
+    back_up(net)
+    submit(net, "a")
+    change_validators(net, dict(enumerate(old)), [0, 1, 2, 3], 2)
+    submit(net, "a")
+    each(Server.kill, net.v), each(Server.roll_back, old)
+    folder = "--folder", meeting(net)
+
+    def refusals(*options: str) -> list[str]:
+        words = "join", *folder, *options, "--config"
+        return at_once(lambda it: migrate(net, *words, it.home / "config.toml", life_s=20).stderr, old)
+
+    assert all("has endorsed a change" in it for it in refusals())
+    # Their homes may be as old as their disks. One team's proof is then enough.
+    assert "has closed" in migrate(net, "prove", "--genesis", net.genesis, *folder, "a.json").stderr
+    assert all("has closed" in it for it in refusals("--change-failed"))
+    return all(must_migrate(net, "withdraw", "--config", it.home / "config.toml") for it in old)
 
 
 @case("alone")

@@ -4,7 +4,7 @@ use crate::{certificate::Certificate, replay};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Proof, RelayHeader, ValidatorIndex, ValidatorSet, encode,
+    BlockId, ChainName, Closing, Digest, Proof, RelayHeader, ValidatorIndex, ValidatorSet, encode,
 };
 use lattice_relay::{Offence, ProvenOffence};
 use std::{
@@ -23,7 +23,12 @@ pub enum Item {
     Proof(Box<Proof>),
     /// With the proof of its dispute's end.
     Offence(Box<(Offence, Proof)>),
+    /// The epoch has closed already, for the successor with this hash.
+    Closing(Digest, Closing),
 }
+
+/// An epoch's hash, and one of its validators.
+pub type Offender = (Digest, ValidatorIndex);
 
 /// A relay block whose entries are those of its header.
 pub struct Block {
@@ -64,13 +69,14 @@ pub struct Evidence {
     pub proofs: BTreeMap<(ChainName, Digest), Proof>,
     /// All of this epoch that have been seen. They choose nothing, but show what a successor leaves out.
     pub proven: BTreeMap<BlockId, Proof>,
-    pub offences: BTreeMap<(Digest, ValidatorIndex), ProvenOffence>,
+    pub offences: BTreeMap<Offender, ProvenOffence>,
+    pub closing: Option<(Digest, Closing)>,
 }
 
 impl Evidence {
     pub fn new(old: Arc<ValidatorSet>) -> Self {
         let (snapshot, certificates, blocks, proofs, proven, offences) = Default::default();
-        Self { old, snapshot, certificates, blocks, proofs, proven, offences }
+        Self { old, snapshot, certificates, blocks, proofs, proven, offences, closing: None }
     }
 
     /// The height, the view and the digest of the state that a replay begins with.
@@ -110,6 +116,11 @@ impl Evidence {
                 let key = (proof.genesis, offence.validator);
                 if !self.offences.contains_key(&key) && offence.verify(&self.old, &proof).is_ok() {
                     self.offences.insert(key, ProvenOffence { offence, proof });
+                }
+            }
+            Item::Closing(successor, closing) => {
+                if self.closing.is_none() && closing.verify(&self.old, successor).is_ok() {
+                    self.closing = Some((successor, closing));
                 }
             }
         }
@@ -171,6 +182,7 @@ impl Evidence {
         items.extend(self.proofs.values().map(|proof| Item::Proof(proof.clone().into())));
         let offences = self.offences.values().map(|it| (it.offence.clone(), it.proof.clone()));
         items.extend(offences.map(|both| Item::Offence(both.into())));
+        items.extend(self.closing.clone().map(|(successor, it)| Item::Closing(successor, it)));
         items
     }
 

@@ -8,16 +8,17 @@ use crate::{
     estate::Bequest,
     exchange::Revivers,
     meeting::{Chosen, Meeting},
+    reports::{Report, Reports, Stage},
 };
 use anyhow::{Context, ensure};
 use lattice_client::Client;
 use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
     Config, Identity,
-    ceremony::{Body, Folder, Roll, Vote},
-    note_of_leaving,
+    ceremony::{Body, Folder, Letter, Roll},
+    note_of_endorsing, note_of_leaving,
 };
-use lattice_protocol::{Finalization, ValidatorKeys, ValidatorSet};
+use lattice_protocol::{Finalization, ValidatorKeys, ValidatorSet, encode};
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
@@ -91,13 +92,6 @@ impl Home {
         }
         let most = old.thresholds().size() - old.thresholds().quorum();
         ensure!(terms.absent <= most, "a quorum must take part, so at most {most} can be absent");
-        let carried = self.config.keys.with_added_extension("successor");
-        ensure!(
-            !old.genesis().is_first_release() || !carried.exists(),
-            "{} says that this key has accepted a successor, and it never accepts a second: chains \
-             could fork. Migrate that successor instead",
-            carried.display()
-        );
         let Identity { keys, .. } = Identity::new(old.clone(), keys)?;
         let data = data.unwrap_or_else(|| self.usual_data(&old));
         let is_apart =
@@ -109,8 +103,9 @@ impl Home {
         let folder =
             DataFolder::open(&self.config.data, old.clone(), Some(keys.seed.identity().public()))?;
         let own = folder.evidence(progress)?;
+        self.expect_no_successor(&old, &terms)?;
         ensure!(shared.is_dir(), "there is no folder {}", shared.display());
-        self.leave(&old)?;
+        self.leave(&old, shared)?;
 
         let roll = Revivers(old);
         let mut meeting = Meeting::new((&roll, &keys), (shared, &self.notebook()), terms, own)?;
@@ -125,6 +120,26 @@ impl Home {
         self.found((meeting, seal), keys.clone(), (&folder, data), progress)
     }
 
+    /// An old or empty disk knows of no closing. But a quorum has endorsed each, and has noted that beside its keys.
+    fn expect_no_successor(&self, old: &ValidatorSet, terms: &Terms) -> anyhow::Result<()> {
+        let carried = self.config.keys.with_added_extension("successor");
+        ensure!(
+            !old.genesis().is_first_release() || !carried.try_exists()?,
+            "{} says that this key has accepted a successor, and it never accepts a second: chains \
+             could fork. Migrate that successor instead",
+            carried.display()
+        );
+        let endorsed = note_of_endorsing(&self.config.keys, old);
+        ensure!(
+            terms.change_failed || !endorsed.try_exists()?,
+            "{} says that this key has endorsed a change of validators, so this epoch may have closed. \
+             With a second successor chains would fork, so revive the later epoch instead. If its \
+             operators are sure that it never took over, run this with --change-failed",
+            endorsed.display()
+        );
+        Ok(())
+    }
+
     fn usual_data(&self, old: &ValidatorSet) -> PathBuf {
         let name = self.config.data.file_name().unwrap_or_default().to_string_lossy();
         let stem = name.strip_suffix(&format!("-epoch-{}", old.epoch())).unwrap_or(&name);
@@ -132,10 +147,10 @@ impl Home {
     }
 
     /// From now on no supervisor can start the old validator. This release looks for the note. Earlier
-    /// ones know of none, but cannot start without their configuration.
-    fn leave(&self, old: &ValidatorSet) -> anyhow::Result<()> {
+    /// ones know of none, but cannot start without their configuration. The note names the `shared` folder.
+    fn leave(&self, old: &ValidatorSet, shared: &Path) -> anyhow::Result<()> {
         let note = note_of_leaving(&self.config.keys, old);
-        files::replace(&note, b"\n", PUBLIC)
+        files::replace(&note, std::path::absolute(shared)?.as_os_str().as_encoded_bytes(), PUBLIC)
             .with_context(|| format!("cannot write {}", note.display()))?;
         let set_aside = || {
             if self.path.exists() {
@@ -146,17 +161,28 @@ impl Home {
         set_aside().with_context(|| format!("cannot rename {}", self.path.display()))
     }
 
-    /// Lets the validator start in its old epoch again, unless its key has voted for a successor.
-    pub fn withdraw(&self, old: Arc<ValidatorSet>) -> anyhow::Result<()> {
+    /// Lets the validator start in its old epoch again, unless it has told the others that it never will.
+    pub fn withdraw(&self, old: Arc<ValidatorSet>, keys: ValidatorKeys) -> anyhow::Result<()> {
+        let Identity { me, keys, .. } = Identity::new(old.clone(), keys)?;
         let (note, roll) = (note_of_leaving(&self.config.keys, &old), Revivers(old));
-        let letters = Folder::open(&self.notebook(), &roll)?.new_letters(&roll)?;
-        let binds =
-            |body: &Body| matches!(body, Body::Vote(Vote::Notarize(..)) | Body::Closing(..));
-        ensure!(
-            !letters.iter().any(|letter| binds(letter.body())),
-            "this key has voted for a successor, so it must never vote in the old epoch again: chains \
-             could fork. Run `lattice migrate join` to its end"
-        );
+        let (mut notebook, mut reports) =
+            (Folder::open(&self.notebook(), &roll)?, Reports::default());
+        for letter in notebook.new_letters(&roll)? {
+            reports.hear(&letter);
+            ensure!(
+                !reports.is_bound(me) && !matches!(letter.body(), Body::Closing(..)),
+                "this key has told the others that it has left for good, so it must never vote in the \
+                 old epoch again: chains could fork. Run `lattice migrate join` to its end"
+            );
+        }
+        // Nothing rests on this word. It keeps others from binding themselves in vain, if the folder is still there.
+        if let Some(shared) = files::read_text(&note).ok().filter(|it| Path::new(it).is_dir()) {
+            let (number, stage) = (reports.next_number(me), Stage::Withdrawn);
+            let report = Report { number, stage, items: Vec::new(), inherited: Vec::new() };
+            let letter = Letter::new(&roll, &keys.seed, me, Body::Report(encode(&report)));
+            notebook.post(&letter)?;
+            _ = Folder::open(Path::new(&shared), &roll).and_then(|it| it.post(&letter));
+        }
         if note.exists() {
             fs::remove_file(note)?;
         }
@@ -175,6 +201,7 @@ impl Home {
     ) -> anyhow::Result<Joined> {
         let Chosen { evidence, successor } = meeting.chosen.take().expect("it has been signed");
         meeting.exchange.learn(evidence.items());
+        meeting.drop_hearsay();
         let (new, closing) = successor.closed_by(seal)?;
         // Only the moves that a client would follow are taken.
         let client = Client::new(evidence.old.clone());

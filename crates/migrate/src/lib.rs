@@ -5,7 +5,7 @@
 //! |---|---|
 //! | `disk`, `frozen` | Read a validator's folder, and the formats of versions 1 to 3 |
 //! | `evidence`, `replay`, `successor`, `account` | Work out the successor from what is known |
-//! | `exchange`, `meeting` | Agree on it through a shared folder |
+//! | `exchange`, `reports`, `meeting` | Agree on it through a shared folder |
 //! | `join`, `estate` | One operator's part, and what its new validator inherits |
 //! | `teams`, `export`, `gateway` | A team's proofs, archive and gateway |
 
@@ -21,6 +21,7 @@ mod gateway;
 mod join;
 mod meeting;
 mod replay;
+mod reports;
 mod successor;
 mod teams;
 #[cfg(test)]

@@ -1,18 +1,19 @@
 //! R23: the validators of a stopped epoch agree on its successor, through a shared folder.
 //!
-//! Each reports that it has stopped and has handed in what it knows. They then agree on one choice of
-//! evidence, as founders do in a ceremony. A validator votes for a choice only if all that it knows
+//! Each reports that it has stopped for good, and has handed in what it knows. They then agree on one choice
+//! of evidence, as founders do in a ceremony. A validator votes for a choice only if all that it knows
 //! itself would add nothing. Only the choice that has won is signed, so liars cannot split the
 //! signatures, of which each key has one.
 
 use crate::{
     certificate::ClosingVote,
-    evidence::{Evidence, Item},
+    evidence::{Evidence, Item, Offender},
     exchange::{Exchange, Revivers},
+    replay::Closed,
+    reports::{Report, Reports, Stage},
     successor::Successor,
 };
 use anyhow::{Context, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_node::ceremony::{Agreement, Body, CHUNK, ChoiceId, Findings, Folder, Letter, Timer};
 use lattice_protocol::{
     BlsSignature, Digest, Finalization, Machines, Signers, ValidatorIndex, ValidatorKeys, decode,
@@ -26,35 +27,8 @@ pub struct Terms {
     /// How many validators need not report.
     pub absent: usize,
     pub machines: Machines,
-}
-
-/// "I have stopped, and all that I know is in these items."
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Report {
-    /// A later one replaces it.
-    number: u64,
-    items: Vec<Digest>,
-}
-
-#[derive(Default)]
-pub struct Reports(BTreeMap<ValidatorIndex, Report>);
-
-impl Reports {
-    pub fn hear(&mut self, letter: &Letter) {
-        if let Body::Report(bytes) = letter.body()
-            && let Ok(report) = decode::<Report>(bytes)
-            && self.0.get(&letter.author()).is_none_or(|held| held.number < report.number)
-        {
-            self.0.insert(letter.author(), report);
-        }
-    }
-
-    /// The validators whose reports, or some of whose items, have not been seen.
-    pub fn missing(&self, exchange: &Exchange) -> Vec<ValidatorIndex> {
-        let is_whole = |it: &Report| it.items.iter().all(|name| exchange.seen.contains(name));
-        let all = exchange.evidence.old.thresholds().indices();
-        all.filter(|validator| !self.0.get(validator).is_some_and(is_whole)).collect()
-    }
+    /// The change of validators that the key has endorsed never came about.
+    pub change_failed: bool,
 }
 
 /// The evidence of a choice, and the successor that it gives.
@@ -82,6 +56,8 @@ pub struct Meeting<'a> {
     pub exchange: Exchange,
     reports: Reports,
     has_reported: bool,
+    /// The offenders of earlier epochs on its own disk, in order.
+    inherited: Vec<Offender>,
     agreement: Agreement<'a>,
     timer: Timer,
     /// The last proposal that it checked, and whether it may vote for that.
@@ -106,6 +82,7 @@ impl<'a> Meeting<'a> {
         let mut meeting = Self {
             shared: Folder::open(shared, roll).with_context(|| unusable(shared))?,
             notebook: Folder::open(notebook, roll).with_context(|| unusable(notebook))?,
+            inherited: own.offences.keys().copied().filter(|it| it.0 != roll.0.hash()).collect(),
             exchange: Exchange::new(own),
             reports: Reports::default(),
             has_reported: false,
@@ -148,7 +125,45 @@ impl<'a> Meeting<'a> {
     }
 
     fn is_ready(&self) -> bool {
-        self.reports.missing(&self.exchange).len() <= self.terms.absent
+        self.reports.is_bound(self.me)
+            && self.reports.missing(Stage::Bound, &self.exchange).len() <= self.terms.absent
+    }
+
+    fn report(&mut self, stage: Stage) -> anyhow::Result<()> {
+        let (number, inherited) = (self.reports.next_number(self.me), self.inherited.clone());
+        let items = self.exchange.items.iter().map(|(name, _)| *name).collect();
+        self.say(Body::Report(encode(&Report { number, stage, items, inherited })))
+    }
+
+    /// Says that it is present, and binds itself once its operator or an honest other would go on.
+    fn keep_reported(&mut self) -> anyhow::Result<()> {
+        // One who comes late may see the closing of this very revival.
+        let is_open = self.agreement.decided().is_none();
+        ensure!(!is_open || self.exchange.evidence.closing.is_none(), Closed);
+        let is_bound = self.reports.is_bound(self.me);
+        if !std::mem::replace(&mut self.has_reported, true) {
+            self.report(if is_bound { Stage::Bound } else { Stage::Present })?;
+        }
+        let are_here =
+            self.reports.missing(Stage::Present, &self.exchange).len() <= self.terms.absent;
+        if is_bound || !are_here && !self.reports.has_begun(&self.exchange) {
+            return Ok(());
+        }
+        // While there can be no successor, its operator must be able to withdraw.
+        if is_open {
+            self.exchange.evidence.successor(self.terms.machines)?;
+        }
+        self.report(Stage::Bound)
+    }
+
+    /// Forgets the offences that only retired keys vouch for, since those could sign anything.
+    pub fn drop_hearsay(&mut self) {
+        let old = &self.roll.0;
+        self.exchange.evidence.offences.retain(|offender, _| {
+            offender.0 == old.hash()
+                || self.inherited.contains(offender)
+                || self.reports.witnesses(offender) > old.thresholds().faulty()
+        });
     }
 
     /// Reads what is new and answers it. Gives the closing's seal once a quorum has signed it.
@@ -157,11 +172,7 @@ impl<'a> Meeting<'a> {
         let overdue = self.is_ready().then(|| self.timer.overdue(&self.agreement, now)).flatten();
         self.shared.new_letters(self.roll)?.iter().for_each(|letter| self.hear(letter));
         self.exchange.trade(&self.shared).context("cannot use the shared folder")?;
-        if !std::mem::replace(&mut self.has_reported, true) {
-            let number = self.reports.0.get(&self.me).map_or(0, |last| last.number + 1);
-            let items = self.exchange.items.iter().map(|(name, _)| *name).collect();
-            self.say(Body::Report(encode(&Report { number, items })))?;
-        }
+        self.keep_reported()?;
         loop {
             let found = Findings { overdue, ..self.find()? };
             let bodies = self.agreement.speak(found);
@@ -260,8 +271,7 @@ impl<'a> Meeting<'a> {
 
     /// What it is waiting for.
     pub fn progress(&self) -> String {
-        let (missing, quorum) =
-            (self.reports.missing(&self.exchange), self.roll.0.thresholds().quorum());
+        let quorum = self.roll.0.thresholds().quorum();
         if self.chosen.is_some() {
             format!(
                 "{} validators have signed the successor, and {quorum} must",
@@ -270,6 +280,8 @@ impl<'a> Meeting<'a> {
         } else if self.is_ready() {
             format!("agreeing on the successor, in round {}", self.agreement.round())
         } else {
+            let stage = if self.reports.is_bound(self.me) { Stage::Bound } else { Stage::Present };
+            let missing = self.reports.missing(stage, &self.exchange);
             let (count, shown) = (missing.len(), &missing[..missing.len().min(20)]);
             format!(
                 "waiting for {count} validators to report, such as {shown:?}; --absent {count} goes on without them"

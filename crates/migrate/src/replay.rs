@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this epoch has closed, so it has a successor already and can get no other. Start its validators \
-     again until the chains have moved"
+     again until the chains have moved, or revive that successor"
 )]
 pub struct Closed;
 

@@ -3,9 +3,9 @@
 use crate::{
     account::{Account, named},
     evidence::{Block, Evidence},
-    replay::{self, Heritage, Replay},
+    replay::{self, Closed, Heritage, Replay},
 };
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lattice_protocol::{
     Awaited, BlockId, ChainName, Closing, Digest, FinalityCertificate, Finalization, Genesis,
     Handover, Header, Location, Machines, Opening, Params, Proof, RelayHeader, Ruling, Signed,
@@ -117,6 +117,7 @@ impl Evidence {
     }
 
     pub fn successor(&self, machines: Machines) -> anyhow::Result<Successor> {
+        ensure!(self.closing.is_none(), Closed);
         let ((mut state, mut rulings), mut account) = (self.replay()?, Account::default());
         let leaps = self.leap(&mut *state, &mut rulings, &mut account);
         let heritage = state.heritage(&self.old, machines)?;

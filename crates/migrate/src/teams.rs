@@ -6,7 +6,8 @@ use crate::{
     evidence::{Evidence, Item},
     exchange::{Exchange, Revivers},
     gateway::unsealed,
-    meeting::Reports,
+    replay::Closed,
+    reports::Reports,
 };
 use anyhow::{Context, ensure};
 use lattice_node::ceremony::{Agreement, Folder};
@@ -43,7 +44,7 @@ pub fn status(old: Arc<ValidatorSet>, shared: &Path) -> anyhow::Result<Status> {
         None => exchange.evidence.successor(lattice_protocol::Machines::AMPLE)?,
     };
     let account = successor.account_given(&exchange.evidence);
-    Ok(Status { missing: reports.missing(&exchange), is_chosen: choice.is_some(), account })
+    Ok(Status { missing: reports.awaited(&exchange), is_chosen: choice.is_some(), account })
 }
 
 fn open(shared: &Path, roll: &Revivers) -> anyhow::Result<Folder> {
@@ -73,13 +74,23 @@ pub fn hand_in(
             found.push(proof);
         }
         found.sort_by_key(|proof| std::cmp::Reverse(proof.header.number));
+        found.iter().filter_map(|it| closing_in(it, &old)).try_for_each(|it| evidence.add(it))?;
         found.into_iter().try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
     }
     evidence.proofs.retain(|(_, genesis), _| *genesis == old.hash());
     let numbers =
         evidence.proofs.values().map(|it| (it.header.chain.clone(), it.header.number)).collect();
+    let has_closed = evidence.closing.is_some();
     Exchange::new(evidence).post(&open(shared, &Revivers(old))?, &Default::default())?;
+    ensure!(!has_closed, Closed);
     Ok(numbers)
+}
+
+/// A proof of a later epoch shows that `old` has closed, even if all its validators have forgotten that.
+fn closing_in(proof: &Proof, old: &ValidatorSet) -> Option<Item> {
+    let mut links = proof.links.iter().skip_while(|link| link.predecessor != old.hash());
+    let closing = links.next()?.closing.clone()?;
+    Some(Item::Closing(links.next().map_or(proof.genesis, |next| next.predecessor), closing))
 }
 
 /// Gateways keep proofs in their own files, in archives and in letters. They prove themselves, so this

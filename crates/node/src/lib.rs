@@ -26,4 +26,4 @@ pub use config::{Config, ConfigError};
 pub use identity::{Identity, read_genesis, read_predecessor};
 pub use process::{found, keep_disk_threads, run, run_as, stop_signal};
 pub use seams::{Parts, Seams};
-pub use successor::{found_revived, found_successor, note_of_leaving};
+pub use successor::{found_revived, found_successor, note_of_endorsing, note_of_leaving};

@@ -104,6 +104,11 @@ pub fn note_of_leaving(key: &Path, epoch: &ValidatorSet) -> PathBuf {
     key.with_added_extension(format!("left-{}", epoch.hash()))
 }
 
+/// The note beside a key which says that it has endorsed a successor, for which this epoch may have closed (R23).
+pub fn note_of_endorsing(key: &Path, epoch: &ValidatorSet) -> PathBuf {
+    key.with_added_extension(format!("endorsed-{}", epoch.hash()))
+}
+
 /// Refuses an epoch that the key has left, and the predecessor's data directory, before anything is
 /// written there.
 pub(crate) fn check_apart(config: &Config, identity: &Identity) -> anyhow::Result<()> {

@@ -44,7 +44,7 @@ enum Step {
     },
     /// Show who has not reported, what would be kept, and what would be lost
     Status(Meeting),
-    /// Return to the old network, unless your key has voted for a successor
+    /// Return to the old network. That is possible until all who are waited for have come
     Withdraw {
         /// The validator's configuration
         #[arg(long, value_name = "FILE")]
@@ -85,6 +85,10 @@ struct Join {
     /// Go on once all but so many validators have reported. What only those know is lost
     #[arg(long, value_name = "N", default_value_t = 0)]
     absent: usize,
+    /// Go on although your key has endorsed a change of validators. If that has in fact taken place,
+    /// chains fork
+    #[arg(long)]
+    change_failed: bool,
     /// The new data directory [default: beside the old one, with the new epoch in its name]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -124,7 +128,10 @@ pub fn run(Args { step, json }: Args) -> anyhow::Result<()> {
         }
         Step::Withdraw { config } => {
             let home = Home::open(&config)?;
-            home.withdraw(network::of_any_release(&home.config.genesis)?)?;
+            home.withdraw(
+                network::of_any_release(&home.config.genesis)?,
+                secrets::read(&home.config.keys)?,
+            )?;
             output.print(&json!({"config": config}), "the old validator can start again")
         }
         Step::Gateway { genesis, key, old, new } => {
@@ -189,7 +196,7 @@ impl Join {
             link_mbit: self.link_mbit.unwrap_or(before.link_mbit),
             blocks_per_s: self.blocks_per_s.unwrap_or(before.blocks_per_s),
         };
-        let terms = Terms { absent: self.absent, machines };
+        let terms = Terms { absent: self.absent, machines, change_failed: self.change_failed };
         let Joined { genesis, data, account } =
             home.join((old, keys), (&self.folder, self.data), terms, progress)?;
         let told = account.as_ref().map_or(

@@ -7,6 +7,7 @@ use crate::{
     evidence::{Evidence, Item},
     exchange::Revivers,
     meeting::Meeting,
+    reports::{Report, Stage},
 };
 use lattice_node::ceremony::{Agreement, Body, ChoiceId, Folder, Letter, Vote};
 use lattice_protocol::{BlsSignature, Change, Digest, Machines, Signers, encode};
@@ -144,7 +145,7 @@ impl Room {
         let folders =
             [shared.into(), format!("notebook-{index}")].map(|it| self.stopped.root.join(it));
         folders.iter().for_each(|it| std::fs::create_dir_all(it).unwrap());
-        let terms = Terms { absent, machines: Machines::AMPLE };
+        let terms = Terms { absent, machines: Machines::AMPLE, change_failed: false };
         Meeting::new(
             (&self.roll, &self.stopped.keys[index]),
             (&folders[0], &folders[1]),
@@ -176,10 +177,11 @@ impl Room {
 
 /// Gives the closing that each has signed, if they all end within a simulated minute.
 fn play(meetings: &mut [Meeting]) -> Option<Vec<Digest>> {
+    let all = meetings.len();
     let is_over = |second| {
         let ended =
             meetings.iter_mut().filter_map(|it| it.step(Duration::from_secs(second)).unwrap());
-        ended.count() == 3
+        ended.count() == all
     };
     (0..60).map(is_over).find(|is_over| *is_over)?;
     Some(meetings.iter().map(|it| it.chosen.as_ref().unwrap().successor.closing.digest()).collect())
@@ -208,9 +210,59 @@ fn nobody_goes_on_without_a_report_unless_its_operator_says_so() {
     let mut meetings = room.enter_honest(0);
     assert!(play(&mut meetings).is_none() && meetings[0].progress().contains("--absent 1"));
     // A report counts only with all the items that it names.
-    room.lie(Body::Report(encode(&(0_u64, vec![Digest::ZERO]))));
+    let (stage, items) = (Stage::Bound, vec![Digest::ZERO]);
+    room.lie(Body::Report(encode(&Report { number: 0, stage, items, inherited: Vec::new() })));
     assert!(play(&mut meetings).is_none());
     assert!(play(&mut room.enter_honest(1)).is_some());
+}
+
+#[test]
+fn a_report_that_could_be_taken_back_excuses_nobody() {
+    let room = Room::new();
+    let index = usize::from(room.liar);
+    room.enter(("shared", index), 0, stale(&room.stopped)).step(Duration::ZERO).unwrap();
+    // It has withdrawn, and its word of that is deleted. The others' disks are old.
+    let enter = |index| room.enter(("shared", index), 0, stale(&room.stopped));
+    let mut meetings = Vec::from_iter(room.honest().into_iter().map(enter));
+    assert!(play(&mut meetings).is_none() && meetings[0].progress().contains("--absent 1"));
+    meetings.push(room.enter(("shared", index), 0, room.stopped.evidence()));
+    assert_eq!(play(&mut meetings), Some(vec![room.stopped.successor().closing.digest(); 4]));
+}
+
+#[test]
+fn an_operator_who_excuses_nobody_holds_up_no_quorum_that_does() {
+    let room = Room::new();
+    let enter = |index, absent| room.enter(("shared", index), absent, stale(&room.stopped));
+    let mut meetings = [enter(0, 1), enter(1, 1), enter(2, 0)];
+    assert!(play(&mut meetings).is_none());
+    assert!(
+        meetings[0].progress().starts_with("agreeing") && meetings[2].progress().contains("[3]")
+    );
+}
+
+#[test]
+fn an_earlier_epochs_offence_is_kept_only_from_a_disk_that_it_can_trust() {
+    // The golden folders have no earlier epoch, so their one offence stands in for one.
+    let (room, earlier) = (Room::new(), (Digest::ZERO, 3));
+    let offence = room.stopped.evidence().offences.into_values().next().unwrap();
+    for witnesses in 1..=2 {
+        let enter = |index| {
+            let mut own = stale(&room.stopped);
+            own.offences.extend((index < witnesses).then(|| (earlier, offence.clone())));
+            room.enter(("shared", index), 1, own)
+        };
+        let mut meetings = Vec::from_iter((0..3).map(enter));
+        assert!(play(&mut meetings).is_some());
+        let keeps = |it: &mut Meeting| {
+            it.exchange.evidence.offences.insert(earlier, offence.clone());
+            it.drop_hearsay();
+            it.exchange.evidence.offences.contains_key(&earlier)
+        };
+        assert_eq!(
+            Vec::from_iter(meetings.iter_mut().map(keeps)),
+            [true, witnesses > 1, witnesses > 1]
+        );
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! A validator's endorsement of the next epoch (R14).
 
 use crate::{network::telling_outages, output::waiting, secrets};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use lattice_client::{Client, Code};
-use lattice_node::{Config, Identity, read_predecessor};
+use lattice_files::{self as files, PUBLIC};
+use lattice_node::{Config, Identity, note_of_endorsing, read_predecessor};
 use lattice_protocol::{
     Change, ChangeInfo, Endorsement, PhaseInfo, Proposal, Signed, SigningKey, ValidatorIndex,
 };
@@ -28,7 +29,8 @@ impl Withdraw {
         let config = Config::load(&self.config)?;
         let identity =
             Identity::new(read_predecessor(&config.genesis)?, secrets::read(&config.keys)?)?;
-        let endorser = Endorser::new(identity.me, identity.keys.seed.identity());
+        let note = note_of_endorsing(&config.keys, &identity.validator_set);
+        let endorser = Endorser::new(identity.me, identity.keys.seed.identity(), note);
         let client = config.client(identity.validator_set);
         let withdrawing = telling_outages(&client, endorser.endorse(&client, None, 0));
         let phase = Runtime::new()?.block_on(waiting(|| "withdrawing".into(), withdrawing))?;
@@ -54,12 +56,14 @@ type Wish = (Option<Proposal>, u16);
 pub struct Endorser {
     me: ValidatorIndex,
     key: SigningKey,
+    /// It exists whenever the epoch may close on this key's word, so that no revival gives it a second successor.
+    note: PathBuf,
     has_asked: AtomicBool,
 }
 
 impl Endorser {
-    pub fn new(me: ValidatorIndex, key: SigningKey) -> Self {
-        Self { me, key, has_asked: false.into() }
+    pub fn new(me: ValidatorIndex, key: SigningKey, note: PathBuf) -> Self {
+        Self { me, key, note, has_asked: false.into() }
     }
 
     /// Goes on, through any outage, until a third and one show the endorsement or the closing.
@@ -76,6 +80,11 @@ impl Endorser {
     /// Leaves an endorsement of any other proposal alone.
     pub async fn withdraw_from(&self, client: &Client, own: Proposal) -> anyhow::Result<Phase> {
         self.send_until(client, (None, 0), |(proposal, _)| proposal != Some(own)).await
+    }
+
+    fn write_note(&self) -> anyhow::Result<()> {
+        files::replace(&self.note, b"\n", PUBLIC)
+            .with_context(|| format!("cannot write {}", self.note.display()))
     }
 
     /// An earlier command's message may still be on its way, with the next number. So this uses up
@@ -102,9 +111,17 @@ impl Endorser {
                 let has_risen = number > *first.get_or_insert(number);
                 let is_settled = has_risen || !self.has_asked.load(Relaxed);
                 if phase == Phase::Closed || is_settled && is_done(wish) {
+                    if wish.0.is_some() {
+                        self.write_note()?;
+                    } else if phase == Phase::Open {
+                        _ = std::fs::remove_file(&self.note);
+                    }
                     return Ok(phase);
                 }
                 let (proposal, absences) = if is_done(wish) { wish } else { wanted };
+                if proposal.is_some() {
+                    self.write_note()?;
+                }
                 let body = Endorsement { validator: self.me, number, proposal, absences };
                 let signed = Signed::new(client.validator_set(), &self.key, body);
                 // It may be stale because its last sending has just taken effect.

@@ -18,7 +18,7 @@ use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
     Config, Identity,
     ceremony::{Error, Outcome, Plan, Timeouts, attend, observe},
-    keyfile, logs, read_genesis, read_predecessor,
+    keyfile, logs, note_of_endorsing, read_genesis, read_predecessor,
 };
 use lattice_protocol::{Digest, Seed, ValidatorSet};
 use std::{
@@ -115,10 +115,11 @@ impl Join {
         };
         let old = old.or(charter.predecessor()).context("the plan's earlier keys are malformed")?;
         let endorser = old.index_of(&endorsing.public());
+        let note = note_of_endorsing(former_key.as_ref().unwrap_or(&key), &old);
         let request = Arc::new(Request {
             program,
             has_endorsed: self.after_lapse,
-            endorser: endorser.map(|me| Endorser::new(me, endorsing)),
+            endorser: endorser.map(|me| Endorser::new(me, endorsing, note)),
             proposal: charter.genesis().proposal().context("the ceremony has made no charter")?,
             old: match &former {
                 Some(config) => config.client(old),
