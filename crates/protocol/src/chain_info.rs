@@ -71,8 +71,9 @@ pub struct ChainInfo {
     pub rules: Digest,
     /// The limits of those rules.
     pub limits: Limits,
-    /// The terms in force, and then those that orders have brought. Where two cover a number, its
-    /// producer chooses, but never goes back to earlier ones.
+    /// The terms in force, and then those that orders have brought. Where several cover a number, its
+    /// producer chooses, but never goes back to earlier ones. Just after an upgrade from an earlier
+    /// release, the replaced terms that its queue may name come first.
     pub schedule: Vec<RulesInfo>,
     pub owner: PublicKey,
     pub producers: Vec<PublicKey>,
@@ -148,23 +149,29 @@ impl ChainInfo {
 
     /// The terms that block `number` may name, newest first. It must come after the final one.
     pub fn choices(&self, number: u64) -> impl Iterator<Item = RulesInfo> {
+        self.choices_among(&self.schedule, number)
+    }
+
+    fn choices_among(&self, open: &[RulesInfo], number: u64) -> impl Iterator<Item = RulesInfo> {
         let newest = self.rules_at(number);
-        let old = self.schedule.first().filter(|it| it.covers(number) && it.hash != newest.hash);
+        let old = open.iter().rev().filter(move |it| it.covers(number) && it.hash != newest.hash);
         [newest].into_iter().chain(old.copied())
     }
 
     /// Those that a producer may sign for, on a parent that names `rules`, if that is not included yet.
     /// There are none beyond one queue, where an order that these terms do not show could end them.
     pub fn choices_after(&self, parent: u64, rules: Option<Digest>) -> Vec<RulesInfo> {
-        let mut choices = Vec::from_iter(self.choices(parent.saturating_add(1)));
+        let mut open = &self.schedule[..];
         if let Some(hash) = rules.filter(|_| parent > self.included.number) {
-            let before = Vec::from_iter(self.choices(parent).map(|it| it.hash));
-            if !before.contains(&hash) {
-                choices.clear();
-            } else if choices.last().is_some_and(|old| old.hash != hash) {
-                choices.truncate(1);
+            if self.choices(parent).all(|it| it.hash != hash) {
+                return Vec::new();
             }
+            // The parent ends the terms that it passes over, and all before them.
+            let own = open.iter().position(|it| it.hash == hash && it.covers(parent));
+            let passed = open[..own.unwrap_or(0)].iter().rposition(|it| it.covers(parent));
+            open = &open[passed.map_or(0, |at| at + 1)..];
         }
+        let mut choices = Vec::from_iter(self.choices_among(open, parent.saturating_add(1)));
         choices.retain(|_| parent < self.finalized.number.saturating_add(queue(self.interval_ms)));
         choices
     }
@@ -202,8 +209,13 @@ impl ChainInfo {
 
     /// What its rate and its credit go by. A cut that waits for a named block does not count yet.
     pub fn reserved(&self) -> Allowance {
-        let now = self.rules_at(self.included.number.saturating_add(1));
-        let later = self.schedule.iter().filter(|it| it.from_number > now.from_number);
-        self.allowance.covering(later.chain([&now]).map(RulesInfo::terms))
+        let due = self.due(self.included.number.saturating_add(1));
+        self.allowance.covering(due.map(|it| it.terms()))
+    }
+
+    /// The newest terms of each block from this one on.
+    pub fn due(&self, number: u64) -> impl Iterator<Item = RulesInfo> {
+        let later = self.schedule.iter().rev().take_while(move |it| it.from_number > number);
+        later.copied().chain([self.rules_at(number)])
     }
 }

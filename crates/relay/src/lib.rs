@@ -59,6 +59,7 @@ mod rejection;
 mod reservations;
 mod schedule;
 mod shared;
+mod spared;
 mod state;
 mod strata;
 #[cfg(feature = "testing")]

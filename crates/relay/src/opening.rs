@@ -1,6 +1,11 @@
 //! A successor's first state: the chains and the punishments of the epoch before it.
 
-use crate::{Chain, Registered, Rejection, State, schedule::Schedule, shared::Shared};
+use crate::{
+    Chain, Registered, Rejection, State,
+    schedule::Schedule,
+    shared::Shared,
+    spared::{Spared, old_queue_end},
+};
 use lattice_protocol::{Allowance, InheritedChain, Registration, Rules, ValidatorSet};
 
 /// No chain gets near it, and sums of block numbers must not overflow.
@@ -38,7 +43,9 @@ impl State {
         };
         let mut chain = Chain::new(&registration, stored(first));
         let later = old.rules[1..].iter().map(|(from, rules)| (*from, stored(rules)));
-        chain.schedule = Schedule::inherited((old.tip.number + 1, stored(first)), later, None);
+        let has_had_orders = old.sequence > 0 || old.registrar_sequence > 0;
+        let queue_end = old_queue_end(old.tip.number, old.allowance.interval_ms, has_had_orders);
+        chain.schedule = Schedule::inherited(stored(first), later, Spared::default(), queue_end);
         (chain.included, chain.finalized) = (old.tip.into(), old.tip.into());
         (chain.sequence, chain.registrar_sequence) = (old.sequence, old.registrar_sequence);
         chain.invalid.extend(&old.invalid);

@@ -4,8 +4,10 @@
 //! force until a block under the `next` ones is final, so any block has a choice of at most two. A
 //! gateway confirms a block under the next ones only once one is included. From then on orders wait,
 //! and before it they may overwrite them. So only an order that names a block can drop a confirmed one.
+//!
+//! A chain that comes from an earlier release brings [more terms](Spared) for the queue that it had.
 
-use crate::{Registered, Rejection};
+use crate::{Registered, Rejection, spared::Spared};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{AllowanceChanges, Digest, Header, RulesInfo};
 use std::sync::Arc;
@@ -19,6 +21,14 @@ struct Next {
     from: u64,
     /// The first pending block that names them.
     begun: Option<u64>,
+    /// An earlier release may have confirmed blocks under them.
+    is_old: bool,
+}
+
+impl Next {
+    fn new(terms: Arc<Registered>, from: u64) -> Self {
+        Self { terms, from, begun: None, is_old: false }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,6 +39,9 @@ pub(crate) struct Schedule {
     /// In order. There is more than one only while a change waits for a block that its order has
     /// named. With a single place, an owner could keep the registrar's cut out by a distant upgrade.
     next: Vec<Next>,
+    spared: Spared,
+    /// The last block that a gateway of an earlier release can have confirmed.
+    old_queue_end: u64,
 }
 
 /// When an order's terms begin.
@@ -49,27 +62,20 @@ impl Start {
 
 impl Schedule {
     pub fn new(terms: Arc<Registered>) -> Self {
-        Self { terms, last: u64::MAX, next: Vec::new() }
+        Self::inherited(terms, None, Spared::default(), 0)
     }
 
-    /// That of a chain which an earlier format has stored. `later` are its named changes, in order, and
-    /// `spared` the replaced terms that queued blocks may still name, oldest first, each with the last
-    /// such block. Only the oldest of those can stay, which the front of a queue has.
+    /// That of a chain which an earlier release has stored. `later` are its named changes, in order.
     pub fn inherited(
-        (after_final, first): (u64, Arc<Registered>),
+        first: Arc<Registered>,
         later: impl IntoIterator<Item = (u64, Arc<Registered>)>,
-        spared: impl IntoIterator<Item = (u64, Arc<Registered>)>,
+        spared: Spared,
+        old_queue_end: u64,
     ) -> Self {
-        let all = [(after_final, first.clone())].into_iter().chain(later);
-        let next = all.map(|(from, terms)| Next { terms, from, begun: None }).collect();
-        let (last, terms) = spared.into_iter().next().unwrap_or((0, first));
-        let mut new = Self { terms, last, next };
-        if new.next[0].terms.hash == new.terms.hash {
-            new.put_in_force(0);
-        }
-        let second_end = new.starts().nth(1).map_or(u64::MAX, |from| from - 1);
-        new.last = new.last.max(last).min(second_end);
-        new
+        let old = |(from, terms)| Next { is_old: from <= old_queue_end, ..Next::new(terms, from) };
+        let next = Vec::from_iter(later.into_iter().map(old));
+        let last = next.first().map_or(u64::MAX, |next| next.from - 1);
+        Self { terms: first, last, next, spared, old_queue_end }
     }
 
     pub fn in_force(&self) -> &Arc<Registered> {
@@ -78,15 +84,25 @@ impl Schedule {
 
     /// Oldest first.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Registered>> {
+        self.spared.up_to(u64::MAX).chain(self.scheduled())
+    }
+
+    fn scheduled(&self) -> impl Iterator<Item = &Arc<Registered>> {
         [&self.terms].into_iter().chain(self.next.iter().map(|next| &next.terms))
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Arc<Registered>> {
-        [&mut self.terms].into_iter().chain(self.next.iter_mut().map(|next| &mut next.terms))
+        let next = self.next.iter_mut().map(|next| &mut next.terms);
+        self.spared.all_mut().chain([&mut self.terms]).chain(next)
     }
 
     pub fn waiting(&self) -> usize {
         self.next.len()
+    }
+
+    /// Whether blocks alone can end some of its terms.
+    pub fn is_changing(&self) -> bool {
+        !self.next.is_empty() || !self.spared.is_empty()
     }
 
     /// The blocks from which on other terms may be named.
@@ -103,16 +119,24 @@ impl Schedule {
         [&self.terms].into_iter().chain(earlier.map(|next| &next.terms))
     }
 
+    /// What it leaves besides, for the queue of an earlier release.
+    pub fn spared_before(&self, start: Start) -> impl Iterator<Item = &Arc<Registered>> {
+        let last =
+            if let Start::Named(number) = start { number.saturating_sub(1) } else { u64::MAX };
+        let old = self.next.iter().filter(move |next| next.is_old && next.from <= last);
+        self.spared.up_to(last).chain(old.map(|next| &next.terms))
+    }
+
     /// All but the terms that only wait for the producer to choose them. The next upgrade replaces those,
     /// so they take no room from its upload, or an idle chain might never have that room.
     pub fn firm(&self, final_number: u64) -> impl Iterator<Item = &Arc<Registered>> {
         let named = self.next.iter().filter(move |next| next.from > final_number.saturating_add(1));
-        [&self.terms].into_iter().chain(named.map(|next| &next.terms))
+        self.spared.up_to(u64::MAX).chain([&self.terms]).chain(named.map(|next| &next.terms))
     }
 
     /// The newest terms of each block from this one on.
     pub fn due(&self, number: u64) -> impl Iterator<Item = &Arc<Registered>> {
-        self.all().skip(self.next_at(number).map_or(0, |at| at + 1))
+        self.scheduled().skip(self.next_at(number).map_or(0, |at| at + 1))
     }
 
     fn next_at(&self, number: u64) -> Option<usize> {
@@ -136,32 +160,38 @@ impl Schedule {
 
     /// The terms of this block if it names `hash`. If they have another hash, it may not.
     pub fn named(&self, number: u64, hash: Digest) -> &Arc<Registered> {
-        if self.keeps_old(number, hash) { &self.terms } else { self.newest_at(number) }
+        let own = if self.keeps_old(number, hash) { &self.terms } else { self.newest_at(number) };
+        self.spared.named(number, hash).unwrap_or(own)
     }
 
-    pub fn include(&mut self, &Header { number, rules, .. }: &Header) {
-        if let Some(at) = self.next_at(number).filter(|_| !self.keeps_old(number, rules)) {
+    pub fn include(&mut self, header @ &Header { number, rules, .. }: &Header) {
+        let is_old = self.keeps_old(number, rules) || self.spared.named(number, rules).is_some();
+        if let Some(at) = self.next_at(number).filter(|_| !is_old) {
             self.next[at].begun.get_or_insert(number);
         }
+        self.spared.include(header);
     }
 
     /// The blocks after this one are no longer pending.
     pub fn drop_after(&mut self, number: u64) {
         self.next.iter_mut().for_each(|next| _ = next.begun.take_if(|first| *first > number));
+        self.spared.drop_after(number);
     }
 
     /// Puts the next terms in force, if no block after the final one can name the present ones.
     pub fn settle(&mut self, final_number: u64) {
+        self.spared.settle(final_number);
         let has_ended = self.last <= final_number
             || self.begun().is_some_and(|first| first <= final_number)
             || self.terms.rules.module.is_empty();
-        if has_ended {
-            self.switch_at(final_number + 1);
+        if let Some(at) = self.next_at(final_number + 1).filter(|_| has_ended) {
+            self.put_in_force(at);
         }
     }
 
-    /// Puts the newest terms of this block in force.
+    /// Puts the newest terms of this block in force, and ends all earlier ones.
     pub fn switch_at(&mut self, number: u64) {
+        self.spared = Spared::default();
         if let Some(at) = self.next_at(number) {
             self.put_in_force(at);
         }
@@ -181,15 +211,17 @@ impl Schedule {
 
     /// Puts `terms` in place of all that wait for this start or a later one.
     pub fn upgrade(&mut self, start: Start, terms: Arc<Registered>) {
+        self.spare(start);
         self.next.truncate(self.kept_before(start).count() - 1);
-        self.next.push(Next { terms, from: start.number(), begun: None });
+        self.next.push(Next::new(terms, start.number()));
         self.tidy(start);
     }
 
     /// Makes these changes to the terms of every block from this start on.
     pub fn amend(&mut self, start: Start, changes: AllowanceChanges) {
+        self.spare(start);
         let from = start.number();
-        let split = Next { terms: self.newest_at(from).clone(), from, begun: None };
+        let split = Next::new(self.newest_at(from).clone(), from);
         let later = self.next.split_off(self.next.partition_point(|next| next.from <= from));
         self.next.truncate(self.kept_before(start).count() - 1);
         self.next.extend([split].into_iter().chain(later).map(|next| {
@@ -197,6 +229,22 @@ impl Schedule {
             Next { terms: Arc::new(terms), ..next }
         }));
         self.tidy(start);
+    }
+
+    /// Call it before an order changes anything. Only a named start may drop an earlier release's blocks.
+    fn spare(&mut self, start: Start) {
+        if let Start::Named(number) = start {
+            self.spared.end_at(number - 1);
+        } else if self.next.iter().any(|next| next.is_old) {
+            let ends = self.starts().skip(1).map(|from| from - 1).chain([u64::MAX]);
+            let old = self.next.iter().zip(ends).filter(|(next, _)| next.is_old);
+            let old = old.map(|(next, last)| (next.from, last, &next.terms));
+            let all = [(start.number(), self.last, &self.terms)].into_iter().chain(old);
+            let end = self.old_queue_end;
+            let spans = all.map(|(first, last, terms)| (first..=last.min(end), terms.clone()));
+            self.spared.add(spans.collect());
+            self.next.iter_mut().for_each(|next| next.is_old = false);
+        }
     }
 
     /// Fixes the end of the terms in force, and forgets changes that change nothing.
@@ -209,7 +257,7 @@ impl Schedule {
         let end = match start {
             Start::Named(number) => number - 1,
             Start::Open { .. } if self.terms.terms().is_within(&first.terms()) => u64::MAX,
-            Start::Open { queue_end, .. } => queue_end,
+            Start::Open { queue_end, .. } => queue_end.max(self.old_queue_end),
         };
         self.last = self.last.min(end);
         if first.hash == self.terms.hash {
@@ -227,6 +275,6 @@ impl Schedule {
             let from = next.begun.unwrap_or(next.from.max(included_number.saturating_add(1)));
             RulesInfo::new(next.terms.terms(), from, last)
         });
-        [first].into_iter().chain(later).collect()
+        self.spared.info().chain([first]).chain(later).collect()
     }
 }

@@ -68,9 +68,11 @@ impl Chain {
         vet_limits(new.limits, self.limits, ALLOWED)?;
         self.vet_mail_limits(self.rules_at(u64::MAX).rules.limits, new.limits)?;
         let is_at_once = from_number == Some(self.finalized.number + 1);
-        let kept = || self.schedule.kept_before(self.start(from_number)).filter(|_| !is_at_once);
+        let start = self.start(from_number);
+        let kept = || self.schedule.kept_before(start).filter(|_| !is_at_once);
         vet_waiting(kept().count(), false)?;
-        self.vet_quota(bytes_of(kept().filter(|kept| kept.module_hash != new.module)) + bytes)?;
+        let others = kept().chain(self.schedule.spared_before(start));
+        self.vet_quota(bytes_of(others.filter(|kept| kept.module_hash != new.module)) + bytes)?;
         self.vet_start(from_number)
     }
 

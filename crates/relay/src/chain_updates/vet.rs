@@ -127,9 +127,7 @@ impl State {
             chain.skip_to(chain.finalized.number + 1, false);
         }
         for other in self.chains().filter(|other| other.name != *name) {
-            if let Some(from) =
-                other.reachable_starts(None).last().filter(|_| other.schedule.waiting() > 0)
-            {
+            if let Some(from) = other.reachable_starts(None).last() {
                 later.edit_chain(&other.name).skip_to(from, true);
             }
         }
@@ -193,7 +191,12 @@ impl Chain {
     fn reachable_starts(&self, new: Option<u64>) -> impl Iterator<Item = u64> {
         let next = self.finalized.number + 1;
         let starts = self.schedule.starts().map(move |from| from.max(next));
-        starts.chain(new).filter(move |from| (next..u64::MAX / 2).contains(from))
+        let first = self.schedule.is_changing().then_some(next);
+        first
+            .into_iter()
+            .chain(starts)
+            .chain(new)
+            .filter(move |from| (next..u64::MAX / 2).contains(from))
     }
 
     /// As if every block before this one were final, and no other included. Its producer may have

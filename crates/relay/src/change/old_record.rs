@@ -1,11 +1,17 @@
 //! A chain that a program of version 2 or 3 hands over, as this version keeps it.
 
-use crate::{Chain, Registered, modules::Chains, schedule::Schedule, shared::Shared};
+use crate::{
+    Chain, Registered,
+    modules::Chains,
+    schedule::Schedule,
+    shared::Shared,
+    spared::{Spared, old_queue_end},
+};
 use bytes::Bytes;
 use lattice_protocol::{
-    Digest, Limits, PART_BYTES, Part, Registration, Rules, Terms, ValidatorSet, decode, frozen,
+    Digest, Limits, PART_BYTES, Part, Registration, Rules, Terms, decode, frozen,
 };
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Each by its hash, under any limits.
 fn hashed(modules: Vec<Bytes>) -> BTreeMap<Digest, Registered> {
@@ -23,22 +29,9 @@ pub(super) fn thaw(records: &[u8]) -> Option<Chains> {
 }
 
 /// The chain of a `leaf`, with its modules and its upload taken from the opening.
-pub(super) fn arrived(validator_set: &ValidatorSet, leaf: &[u8], awaited: &Chain) -> Option<Chain> {
+pub(super) fn arrived(leaf: &[u8], awaited: &Chain) -> Option<Chain> {
     let old = decode(leaf).ok().filter(|it: &frozen::Chain| it.name == awaited.name)?;
-    // Blocks since the adoption may have brought rules to the front that `awaited` had no place for.
-    let others = LazyCell::new(|| {
-        let records = validator_set.genesis().awaited().and_then(|it| decode(it.1).ok());
-        hashed(records.map_or_else(Vec::new, |it: frozen::Records| it.modules))
-    });
-    let mut chain = converted(&old, |module| {
-        let known = awaited.kept(module).map(|it| &**it);
-        known.or_else(|| others.get(&module)).cloned()
-    })?;
-    let is_refused =
-        |it: &Registered| awaited.kept(it.module_hash).is_none() && it.admit(None).is_err();
-    if chain.all_rules().any(|rules| is_refused(rules)) {
-        chain.suspended_after = Some(chain.finalized.number);
-    }
+    let mut chain = converted(&old, |module| awaited.kept(module).map(|it| (**it).clone()))?;
     chain.upload.clone_from(&awaited.upload);
     Some(chain)
 }
@@ -76,19 +69,26 @@ fn converted(old: &frozen::Chain, find: impl Fn(Digest) -> Option<Registered>) -
 
 fn schedule(old: &frozen::Chain, find: impl Fn(Digest) -> Option<Registered>) -> Option<Schedule> {
     let cpu_ms = old.reservation.cpu_ms;
-    let terms = |number: u64, frozen::Rules { module, limits }| {
-        Some((number, Arc::new(find(module)?.under(Terms { module, limits, cpu_ms }))))
+    let terms = |frozen::Rules { module, limits }| {
+        Some(Arc::new(find(module)?.under(Terms { module, limits, cpu_ms })))
     };
     let next = old.finalized.number.checked_add(1)?;
-    let later = old.upgrades.iter().map(|(start, rules)| terms(start.number, *rules));
-    // The others are for later blocks alone, and must not become a choice for the next one.
-    let is_for_next = |it: &&frozen::Outgoing| {
-        it.last_number >= next && (it.first_number <= next || it.rules == old.rules)
-    };
-    let spared = old.outgoing.iter().find(is_for_next).map(|it| terms(it.last_number, it.rules));
-    Some(Schedule::inherited(
-        terms(next, old.rules)?,
-        later.collect::<Option<Vec<_>>>()?,
-        spared.into_iter().collect::<Option<Vec<_>>>()?,
-    ))
+    let mut spared = Spared::default();
+    for order in old.outgoing.chunk_by(share_an_order) {
+        let live = order.iter().filter(|it| it.last_number >= next);
+        let span = |it: &frozen::Outgoing| {
+            Some((it.first_number.max(next)..=it.last_number, terms(it.rules)?))
+        };
+        spared.add(live.map(span).collect::<Option<_>>()?);
+    }
+    let later = old.upgrades.iter().map(|(start, rules)| Some((start.number, terms(*rules)?)));
+    let later = later.collect::<Option<Vec<_>>>()?;
+    let has_had_orders = old.sequence > 0 || old.registrar_sequence > 0;
+    let queue_end = old_queue_end(old.finalized.number, old.interval_ms, has_had_orders);
+    Some(Schedule::inherited(terms(old.rules)?, later, spared, queue_end))
+}
+
+/// Version 3 stamps what one order has replaced alike. The lower stamps of version 2 are mere times.
+fn share_an_order(one: &frozen::Outgoing, next: &frozen::Outgoing) -> bool {
+    one.stamp == next.stamp && one.stamp >= 1 << 62 && one.last_number < next.first_number
 }

@@ -77,7 +77,7 @@ pub(super) fn leaf(old: &Chain) -> Bytes {
 /// The chain of a `leaf`, with what it lacks taken from the same chain in the opening.
 pub(super) fn arrived(validator_set: &ValidatorSet, leaf: &[u8], awaited: &Chain) -> Option<Chain> {
     if validator_set.follows_old() {
-        return old_record::arrived(validator_set, leaf, awaited);
+        return old_record::arrived(leaf, awaited);
     }
     let mut chain: Chain = decode(leaf).ok().filter(|it: &Chain| it.name == awaited.name)?;
     for rules in chain.schedule.all_mut() {

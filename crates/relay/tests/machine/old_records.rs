@@ -12,18 +12,18 @@ fn golden(version: u8, name: &str) -> Vec<u8> {
     std::fs::read(format!("{root}/../../golden/release-{version}/{name}")).unwrap()
 }
 
-fn records(version: u8) -> Bytes {
+pub fn records(version: u8) -> Bytes {
     let next = ValidatorSet::from_json(&golden(version, "next.genesis.json")).unwrap();
     next.genesis().awaited().unwrap().1.clone()
 }
 
-fn leaves(version: u8) -> Vec<frozen::Chain> {
+pub fn leaves(version: u8) -> Vec<frozen::Chain> {
     let arrival = decode::<Option<Arrival>>(&golden(version, "handover")).unwrap().unwrap();
     arrival.leaves.iter().map(|leaf| decode(&leaf.record).unwrap()).collect()
 }
 
 /// A successor to which a network of version 3 has handed these over. Every key in them is the test's.
-fn arrived(records: Bytes, mut chains: Vec<frozen::Chain>) -> Net {
+pub fn arrived(records: Bytes, mut chains: Vec<frozen::Chain>) -> Net {
     let mut old = Net::new(4, 0).refounded(|it| it.version = 3).started();
     let chartered = old.charter(0..4, &[], old.validator_set.params().clone());
     old.adopt(&chartered.0, 0);
@@ -126,7 +126,7 @@ fn a_line_begins_at_the_last_old_block_and_no_old_header_follows_it() {
     assert_eq!(net.state.admit(&net.sign(old)), Err(Refusal::WrongParent));
 }
 
-/// The opening's chain has replaced two sets of rules, and version 4 has a place for one.
+/// The opening's chain has replaced two sets of rules, and the leaf has only the second.
 #[test]
 fn a_chain_arrives_although_its_queue_has_reached_other_rules_since_the_adoption() {
     let mut opening: frozen::Records = decode(&records(3)).unwrap();
