@@ -70,6 +70,10 @@ fn it_finds_blocks_on_a_phone(page: &mut Browser, final_id: &str) {
     it_pages_through_a_chain(page, chain);
     let is_cut = "[...document.querySelectorAll('.heading .zone')].some(it => it.scrollWidth > it.clientWidth)";
     assert_eq!(page.eval(is_cut), false);
+    let edges = |row| {
+        format!("[...document.querySelectorAll('{row} .zone')].map(it => it.offsetLeft).join()")
+    };
+    assert_eq!(page.eval(&edges(".heading")), page.eval(&edges("#lanes .lane:first-child")));
 }
 
 fn it_pages_through_a_chain(page: &mut Browser, chain: &str) {
