@@ -62,9 +62,9 @@ pub use twins::{Crossing, twin};
 
 use connections::http;
 use futures::future::BoxFuture;
-use lattice_protocol::ValidatorSet;
+use lattice_protocol::{ChainName, ValidatorSet};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
 
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer. There
@@ -109,6 +109,8 @@ struct Shared {
     peers: Mutex<peers::Peers>,
     groups: Mutex<groups::Groups>,
     lineage: Mutex<deliver::Lineage>,
+    /// For each chain that it produces for, what its untaken messages take at their keepers.
+    rooms: Mutex<BTreeMap<ChainName, lattice_mail::Room>>,
     /// Some validator has said that this epoch has closed.
     has_moved: tokio::sync::watch::Sender<bool>,
     /// Its caller has asked the later epochs itself.
@@ -149,6 +151,7 @@ impl Client {
             hand_ins: Arc::default(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
+            rooms: Mutex::default(),
             has_moved: Default::default(),
             is_past: false,
             earlier: Mutex::default(),

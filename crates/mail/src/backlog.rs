@@ -10,8 +10,11 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// What a hash takes of the disk, with its place.
 pub(crate) const HASH_BYTES: usize = 40;
-/// What a message takes beside its payload: its number, its length and its hash.
-const MESSAGE_BYTES: usize = 12 + HASH_BYTES;
+
+/// What a message takes of the room, with its number, its length and its hash.
+pub(crate) const fn weight(payload_bytes: usize) -> usize {
+    payload_bytes + 12 + HASH_BYTES
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Backlog {
@@ -38,8 +41,9 @@ impl Backlog {
         self.messages.range(self.taken..).count() as u64
     }
 
-    pub(crate) fn bytes(&self) -> usize {
-        self.messages.values().map(|it| it.len() + MESSAGE_BYTES).sum()
+    /// The number and weight of each untaken message that it has whole.
+    pub(crate) fn weights(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.messages.range(self.taken..).map(|(number, it)| (*number, weight(it.len())))
     }
 
     /// Beside those of its messages.
@@ -68,15 +72,9 @@ impl Backlog {
         }
     }
 
-    /// Forgets the messages that are taken, and the last ones if it has more bytes.
-    pub(crate) fn keep_bytes(&mut self, most: usize) {
-        let mut room = Some(most);
-        self.messages.retain(|number, payload| {
-            *number >= self.taken && {
-                room = room.and_then(|left| left.checked_sub(payload.len() + MESSAGE_BYTES));
-                room.is_some()
-            }
-        });
+    /// The others keep their hashes.
+    pub(crate) fn keep_only(&mut self, is_kept: impl Fn(u64) -> bool) {
+        self.messages.retain(|number, _| *number >= self.taken && is_kept(*number));
     }
 
     /// If it has more, it keeps one hash for each two messages, or four, and so on. A run can then be

@@ -1,11 +1,12 @@
 //! One sender's untaken messages, which a few validators keep after their bundles have expired.
 //!
-//! Each sender has the same room, so it can crowd out nobody else, and its receivers share that fairly.
+//! Each sender has the same room, so it can crowd out nobody else. An honest producer never overfills it.
+//! If another does, the messages that are kept already stay, and the new ones share what is left.
 
 use crate::{Backlog, Letter, Source, backlog::HASH_BYTES};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainName, Digest, ValidatorIndex, ValidatorSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// If a third of all validators are faulty, all of so many are with a chance below 2⁻³⁰.
 const KEEPERS: usize = 20;
@@ -30,6 +31,16 @@ pub fn keepers(validator_set: &ValidatorSet, sender: &ChainName) -> Vec<Validato
 pub struct Depot {
     /// By their receivers.
     backlogs: BTreeMap<ChainName, Backlog>,
+}
+
+/// Messages that no other may push out, since their bundles may have expired. By their receivers.
+#[derive(Clone, Debug, Default)]
+pub struct Firm(BTreeMap<ChainName, BTreeSet<u64>>);
+
+impl Firm {
+    fn has(&self, to: &ChainName, number: u64) -> bool {
+        self.0.get(to).is_some_and(|numbers| numbers.contains(&number))
+    }
 }
 
 /// The most that each may have of `room`, if those that want less get all that they want.
@@ -98,20 +109,62 @@ impl Depot {
         }
     }
 
-    /// Leaves each receiver so many bytes of messages, and the hashes of its others.
-    pub fn keep_bytes(&mut self, most: usize) {
+    /// The same, within `room`. What it takes becomes firm, and may push out what is not.
+    pub fn adopt_firmly(&mut self, copy: Self, room: usize, firm: &mut Firm) {
+        let offered = copy.firm();
+        self.adopt(copy);
+        self.admit(room, firm, |to, number| offered.has(to, number));
+        self.trim_beside(room, firm);
+    }
+
+    /// All that it has now.
+    pub fn firm(&self) -> Firm {
+        let numbers = |it: &Backlog| it.weights().map(|(number, _)| number).collect();
+        Firm(self.backlogs.iter().map(|(to, it)| (to.clone(), numbers(it))).collect())
+    }
+
+    /// Adds each receiver's first `wanted` messages to `firm`. They share what that leaves of `room`.
+    fn admit(&self, room: usize, firm: &mut Firm, wanted: impl Fn(&ChainName, u64) -> bool) {
+        let (mut left, mut new) = (room, Vec::new());
+        for (to, backlog) in &self.backlogs {
+            let (old, mut others): (Vec<_>, _) =
+                backlog.weights().partition(|it| firm.has(to, it.0));
+            left = left.saturating_sub(old.iter().map(|it| it.1).sum());
+            others.retain(|it| wanted(to, it.0));
+            new.push((to, others));
+        }
+        let share = fair_share(new.iter().map(|(_, all)| all.iter().map(|it| it.1).sum()), left);
+        for (to, all) in new {
+            let fitting = all.into_iter().scan(share, |left, (number, weight)| {
+                *left = left.checked_sub(weight)?;
+                Some(number)
+            });
+            firm.0.entry(to.clone()).or_default().extend(fitting);
+        }
+    }
+
+    /// Leaves only the hashes of its messages.
+    pub fn forget_messages(&mut self) {
         for backlog in self.backlogs.values_mut() {
-            backlog.keep_bytes(most);
+            backlog.keep_only(|_| false);
             backlog.keep_hashes(usize::MAX);
         }
     }
 
-    /// Leaves `room` bytes of messages. Each backlog keeps its first ones, and at least a few hashes.
+    /// [`Self::trim_beside`] with nothing firm.
     pub fn trim(&mut self, room: usize) {
-        for backlog in self.backlogs.values_mut() {
-            backlog.keep_bytes(usize::MAX);
+        self.trim_beside(room, &Firm::default());
+    }
+
+    /// Leaves the `firm` messages, and of the others what fits `room`. Each backlog keeps its first
+    /// ones, and at least a few hashes.
+    pub fn trim_beside(&mut self, room: usize, firm: &Firm) {
+        let mut kept = firm.clone();
+        self.admit(room, &mut kept, |_, _| true);
+        for (to, backlog) in &mut self.backlogs {
+            backlog.keep_only(|number| kept.has(to, number));
+            backlog.keep_hashes(usize::MAX);
         }
-        self.keep_bytes(fair_share(self.backlogs.values().map(Backlog::bytes), room));
         let hashes = self.backlogs.values().map(Backlog::hashes);
         let hashes = fair_share(hashes, room / HASH_SHARE / HASH_BYTES);
         for backlog in self.backlogs.values_mut().filter(|it| it.hashes() > hashes) {

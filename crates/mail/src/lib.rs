@@ -6,6 +6,7 @@
 //!
 //! A producer keeps one sender's letters in a [`Pile`], and makes an [`Offer`] of them for a block.
 //! A few validators keep a sender's untaken messages in a [`Depot`], with a [`Backlog`] for each receiver.
+//! Its producer sends only what has [`Room`] there.
 
 mod backlog;
 mod depot;
@@ -17,12 +18,13 @@ mod log;
 mod mailbox;
 mod offer;
 mod pile;
+mod room;
 mod senders;
 mod silence;
 mod spares;
 
 pub use backlog::Backlog;
-pub use depot::{Depot, keepers};
+pub use depot::{Depot, Firm, keepers};
 pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
 pub use letter::{Cursor, Lacks, Letter, MAX_IN_A_LETTER, Source};
@@ -30,6 +32,7 @@ pub use log::Log;
 pub use mailbox::{Mailbox, Row};
 pub use offer::Offer;
 pub use pile::Pile;
+pub use room::{Full, ROOM_BYTES, Room};
 pub use senders::Senders;
 pub use silence::Silence;
 pub use spares::Spares;

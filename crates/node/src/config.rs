@@ -28,7 +28,7 @@ pub enum ConfigError {
 }
 
 const MAX_THREADS: usize = 1024;
-const UNTAKEN_MIB: usize = 16;
+const UNTAKEN_MIB: usize = lattice_mail::ROOM_BYTES >> 20;
 /// Other validators must be able to copy it.
 pub(crate) const MOST_UNTAKEN_MIB: usize = 64;
 
@@ -64,7 +64,7 @@ pub struct Config {
     /// Threads for the network, the relay chain and the API. The default follows the number of
     /// cores.
     pub threads: Option<usize>,
-    /// Room for each chain's untaken messages whose bundles expire. The default is 16.
+    /// Room for each chain's untaken messages whose bundles expire. Senders count on the default of 32.
     pub untaken_mib: Option<usize>,
     /// `host:port` by validator index, for peers that are reached by another route than the genesis
     /// gives. They go before the addresses of `lattice move`.

@@ -70,6 +70,8 @@ Blocks, proofs and the relay state have not grown, and no block waits for any of
 
 ## What remains
 
+[A later decision](a-sender-pays-for-room.md) removed the first three of these.
+
 - Beyond the keepers' room, a message to a receiver without a running gateway has one copy, and the sender's archives. So has a chain's message to itself. `only_copy` says so.
 - A message that once found no room is not fetched again when room comes free, even while its bundle lives.
 - A sender that sends to many dead chains leaves each only an equal share, which can push out messages that were kept.

@@ -1,11 +1,13 @@
 //! Messages between chains, for a producer. `letters` finds a sender's letters, `renewal` gives them
 //! proofs that still count, and `prepare` puts them into an envelope, which begins with what
-//! `mailboxes` finds. `untaken` reads what validators keep of expired letters.
+//! `mailboxes` finds. `untaken` reads what validators keep of expired letters, and `room`
+//! holds back what they could not keep.
 
 mod letters;
 mod mailboxes;
 mod prepare;
 mod renewal;
+mod room;
 mod untaken;
 
 pub use lattice_mail::Cursor;

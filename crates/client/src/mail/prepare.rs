@@ -68,21 +68,31 @@ impl Preparation {
     pub fn with_most(
         &self,
         runner: &Runner,
-        mut offer: Offer,
-        is_invented: impl FnMut(&ChainName) -> bool,
+        offer: Offer,
+        mut is_invented: impl FnMut(&ChainName) -> bool,
     ) -> Result<Prepared, RunError> {
-        let mut search = Search { block: self, runner, is_invented, runs: 0 };
+        self.with_most_unless(runner, offer, |block| invented(block, &mut is_invented))
+    }
+
+    /// `refusal` says why a block's messages cannot be sent.
+    fn with_most_unless(
+        &self,
+        runner: &Runner,
+        mut offer: Offer,
+        refusal: impl FnMut(&Opened) -> Option<String>,
+    ) -> Result<Prepared, RunError> {
+        let mut search = Search { block: self, runner, refusal, runs: 0 };
         let why = match search.attempt(offer.first(offer.turns.len()))? {
             Ok(prepared) => return Ok(prepared),
             Err(why) => why,
         };
         let mut best = match self.with_all(runner, offer.first(0)) {
-            Ok(bare) if search.invented(&bare).is_some() => return Ok(bare),
+            Ok(bare) if search.refused(&bare).is_some() => return Ok(bare),
             Ok(bare) => bare,
             // Even an empty letter takes fuel.
             Err(_) if offer.letters.values().any(|letter| letter.messages.is_empty()) => {
                 offer.letters.retain(|_, letter| !letter.messages.is_empty());
-                return self.with_most(runner, offer, search.is_invented);
+                return self.with_most_unless(runner, offer, search.refusal);
             }
             Err(_) => return Err(why),
         };
@@ -117,24 +127,27 @@ impl Preparation {
 struct Search<'a, F> {
     block: &'a Preparation,
     runner: &'a Runner,
-    is_invented: F,
+    refusal: F,
     runs: usize,
 }
 
-impl<F: FnMut(&ChainName) -> bool> Search<'_, F> {
+impl<F: FnMut(&Opened) -> Option<String>> Search<'_, F> {
     /// The outer error is a fault of this machine, which tells nothing of the messages.
     fn attempt(&mut self, letters: Vec<Letter>) -> Result<Result<Prepared, RunError>, RunError> {
         self.runs += 1;
         match self.block.with_all(self.runner, letters) {
             Err(fault @ RunError::Fault(_)) => Err(fault),
-            verdict => Ok(verdict.and_then(|it| self.invented(&it).map_or(Ok(it), Err))),
+            verdict => Ok(verdict.and_then(|it| self.refused(&it).map_or(Ok(it), Err))),
         }
     }
 
-    fn invented(&mut self, prepared: &Prepared) -> Option<RunError> {
-        let name = prepared.opened.envelope.opens().find(|name| (self.is_invented)(name))?;
-        Some(RunError::Invalid(unregistered(name)))
+    fn refused(&mut self, prepared: &Prepared) -> Option<RunError> {
+        (self.refusal)(&prepared.opened).map(RunError::Invalid)
     }
+}
+
+fn invented(block: &Opened, mut is_invented: impl FnMut(&ChainName) -> bool) -> Option<String> {
+    block.envelope.opens().find(|name| is_invented(name)).map(unregistered)
 }
 
 fn unregistered(name: &ChainName) -> String {
@@ -142,13 +155,25 @@ fn unregistered(name: &ChainName) -> String {
 }
 
 impl Client {
-    /// [`Preparation::with_most`], which asks the network about each new receiver.
-    pub async fn with_most(&self, block: Preparation, offer: Offer) -> Result<Prepared, RunError> {
+    /// [`Preparation::with_most`] for a chain's block with this number, which asks the network about each
+    /// new receiver. It also leaves out a message whose reply finds no [room](Self::confirm_room).
+    pub async fn with_most(
+        &self,
+        (chain, number): (ChainName, u64),
+        block: Preparation,
+        offer: Offer,
+    ) -> Result<Prepared, RunError> {
         let (client, runtime, mut known) = (self.clone(), Handle::current(), BTreeMap::new());
         blocking(move || {
-            block.with_most(client.runner(), offer, |name| {
-                let ask = || runtime.block_on(client.is_registered(name)) == Ok(false);
-                *known.entry(name.clone()).or_insert_with(ask)
+            block.with_most_unless(client.runner(), offer, |block| {
+                let is_invented = |name: &ChainName| {
+                    let ask = || runtime.block_on(client.is_registered(name)) == Ok(false);
+                    *known.entry(name.clone()).or_insert_with(ask)
+                };
+                invented(block, is_invented).or_else(|| {
+                    let no = runtime.block_on(client.confirm_room((&chain, number), block)).err();
+                    no.filter(|no| no.code() == Some(Code::Busy)).map(|no| no.to_string())
+                })
             })
         })
         .await

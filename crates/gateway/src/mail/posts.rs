@@ -50,6 +50,7 @@ impl Gateway {
             return Err(wrong("the bundle was prepared for another parent"));
         }
         self.vet_mail(terms.rules_at(number).limits, &mail).await?;
+        self.client.confirm_room((&self.chain, number), &opened).await?;
         self.office.remember(mail.mailbox, &opened.mailbox);
         Ok(Some((opened, mail)))
     }

@@ -237,11 +237,12 @@ impl Gateway {
         let block =
             Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
+        let place = (self.chain.clone(), number);
         // A run cannot be cancelled, so it keeps its turn when its caller has gone.
         let run = tokio::spawn(async move {
             let _turn = turn;
             match offer {
-                Ok(offer) => client.with_most(block, offer).await,
+                Ok(offer) => client.with_most(place, block, offer).await,
                 Err(letters) => blocking(move || block.with_all(client.runner(), letters)).await,
             }
         });
@@ -255,6 +256,7 @@ impl Gateway {
                 .lock()
                 .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
         }
+        self.client.confirm_room((&self.chain, number), &opened).await?;
         let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
         let mut made = Made::new(bundle, head, &opened);
         made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));

@@ -6,6 +6,7 @@ mod forgeries;
 mod liars;
 mod piles;
 mod releases;
+mod rooms;
 mod rules;
 #[path = "../../../client/tests/support/signing.rs"]
 mod signing;

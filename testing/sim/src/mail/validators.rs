@@ -122,7 +122,9 @@ impl Validators {
             if !self.has_bundle(id).await? {
                 // Only now can the hashes of later messages prove the copies.
                 for mut copy in self.copies(from) {
-                    copy.keep_bytes(if has_room { usize::MAX } else { 0 });
+                    if !has_room {
+                        copy.forget_messages();
+                    }
                     depot.adopt(copy);
                 }
                 break;

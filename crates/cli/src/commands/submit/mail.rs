@@ -56,11 +56,12 @@ pub async fn prepare(
     let (parent_head, body) = (parent.head, body.to_vec().into());
     let leeway = lattice_mail::Leeway { time: true, take: true };
     let block = Preparation { rules, parent_head, mailbox, time_ms, leeway, body, cpu_ms };
-    let prepared = client.with_most(block, offer).await?;
+    let prepared = client.with_most((info.name.clone(), parent.number + 1), block, offer).await?;
     for (from, reason) in &prepared.at_fault {
         eprintln!("the next message from {from} is left out, since {reason}");
     }
     client.confirm_receivers(&prepared.opened.mail().opens).await?;
+    client.confirm_room((&info.name, parent.number + 1), &prepared.opened).await?;
     Ok(Some(prepared))
 }
 

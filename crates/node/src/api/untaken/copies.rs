@@ -2,7 +2,7 @@
 
 use super::{
     Api,
-    round::{Keeper, change},
+    round::{Filling, Keeper},
 };
 use crate::config::MOST_UNTAKEN_MIB;
 use futures::{StreamExt, stream};
@@ -12,7 +12,7 @@ use lattice_mail::{Depot, keepers};
 use lattice_protocol::ChainName;
 
 /// With the hashes, and a proof for each receiver.
-const MOST_BYTES: usize = (2 * MOST_UNTAKEN_MIB) << 20;
+const MOST_BYTES: usize = (3 * MOST_UNTAKEN_MIB) << 20;
 const AT_ONCE: usize = 4;
 
 /// What one epoch's keepers have said.
@@ -36,16 +36,15 @@ impl Keeper {
         &self,
         api: &Api,
         name: &ChainName,
-        depot: &mut Depot,
+        filling: &mut Filling,
     ) -> Result<(), Problem> {
-        let room = api.depots.room;
-        let peers = copy_from(&self.peers, name, depot, room).await;
+        let peers = copy_from(&self.peers, name, filling).await;
         if peers.has_a_whole_copy() {
             return Ok(());
         }
         // It stays until a quorum here has its copies, so it is asked also when it is overdue.
         if let Some(old) = &self.old {
-            if copy_from(old, name, depot, room).await.has_a_whole_copy() {
+            if copy_from(old, name, filling).await.has_a_whole_copy() {
                 return Ok(());
             } else if !api.predecessor.has_retired() {
                 return Err(Code::Unavailable.because("the last epoch's keepers do not answer"));
@@ -57,7 +56,7 @@ impl Keeper {
     }
 }
 
-async fn copy_from(epoch: &Client, name: &ChainName, depot: &mut Depot, room: usize) -> Heard {
+async fn copy_from(epoch: &Client, name: &ChainName, filling: &mut Filling) -> Heard {
     let all = keepers(epoch.validator_set(), name);
     let mut heard = Heard { keepers: all.len(), ..Heard::default() };
     let ask = async |at| match epoch.copy_of_untaken(at, name, MOST_BYTES).await {
@@ -71,11 +70,7 @@ async fn copy_from(epoch: &Client, name: &ChainName, depot: &mut Depot, room: us
     {
         let Some((is_whole, copy)) = answer else { continue };
         (heard.answers, heard.whole) = (heard.answers + 1, heard.whole + usize::from(is_whole));
-        change(depot, move |depot| {
-            depot.adopt(copy);
-            depot.trim(room);
-        })
-        .await;
+        filling.change(move |it| it.depot.adopt_firmly(copy, it.room, &mut it.firm)).await;
     }
     heard
 }

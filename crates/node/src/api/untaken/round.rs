@@ -12,7 +12,7 @@ use lattice_http::{
     Code, Problem,
     server::{Caller, Reads},
 };
-use lattice_mail::{Depot, Finality, Mailbox, Opened, keepers};
+use lattice_mail::{Depot, Finality, Firm, Mailbox, Opened, keepers};
 use lattice_protocol::{BlockId, ChainName, ChainTag, Proof, window};
 use lattice_relay::Chain;
 use parking_lot::Mutex;
@@ -52,14 +52,29 @@ async fn open(api: &Api, id: BlockId) -> Result<Opened, Problem> {
     blocking(move || Opened::new(&bundle)).await.map_err(|flaw| Code::Internal.because(flaw))
 }
 
-/// Work that takes some milliseconds for a full depot.
-pub(super) async fn change(depot: &mut Depot, work: impl FnOnce(&mut Depot) + Send + 'static) {
-    let mut own = std::mem::take(depot);
-    *depot = blocking(move || {
-        work(&mut own);
-        own
-    })
-    .await;
+/// A depot during a round.
+#[derive(Default)]
+pub(super) struct Filling {
+    pub depot: Depot,
+    pub room: usize,
+    /// What was in the file or came from another keeper's.
+    pub firm: Firm,
+}
+
+impl Filling {
+    fn trim(&mut self) {
+        self.depot.trim_beside(self.room, &self.firm);
+    }
+
+    /// Work that takes some milliseconds for a full depot.
+    pub async fn change(&mut self, work: impl FnOnce(&mut Self) + Send + 'static) {
+        let mut own = std::mem::take(self);
+        *self = blocking(move || {
+            work(&mut own);
+            own
+        })
+        .await;
+    }
 }
 
 impl Keeper {
@@ -100,14 +115,15 @@ impl Keeper {
     pub async fn round(&self, api: &Api, name: &ChainName) -> Result<u64, Problem> {
         let _turn = self.turns.acquire().await;
         let (moment, path) = (self.moment(api, name)?, file::path(&self.folder, name));
-        let mut kept = Kept::read(path.clone()).await?.unwrap_or_default();
+        let depot = Kept::read(path.clone()).await?.unwrap_or_default().depot;
         let (state, room) = (&moment.height.state, api.depots.room);
         let (peers, moves) = (self.peers.clone(), state.locations().values().cloned().collect());
         blocking(move || peers.note_locations(moves)).await;
-        let gathered = self.gather(api, &moment, name, &mut kept.depot).await;
-        change(&mut kept.depot, move |depot| depot.trim(room)).await;
-        kept.whole_ms = gathered.is_ok().then_some(state.time_ms());
-        let kept = kept.write(path).await?;
+        let mut filling = blocking(move || Filling { firm: depot.firm(), depot, room }).await;
+        let gathered = self.gather(api, &moment, name, &mut filling).await;
+        filling.change(Filling::trim).await;
+        let whole_ms = gathered.is_ok().then_some(state.time_ms());
+        let kept = Kept { whole_ms, depot: filling.depot }.write(path).await?;
         match &gathered {
             Ok(()) => api.depots.note(name, &kept),
             // The state may be too old, as when a chain has left its idle mailbox behind.
@@ -121,7 +137,7 @@ impl Keeper {
         api: &Api,
         moment: &Moment,
         name: &ChainName,
-        depot: &mut Depot,
+        filling: &mut Filling,
     ) -> Result<(), Problem> {
         let chain = registered(&moment.height.state, name)?;
         // Without it, or the tip's proof, nothing can be proven, and what is kept stays as it is.
@@ -134,22 +150,28 @@ impl Keeper {
                 Err(problem) => outcome = Err(problem),
             }
         }
+        // That receiver may have taken what is kept for it, and the sender have used the room again.
+        if outcome.is_err() {
+            filling.room *= 2;
+        }
         if counts.is_empty() {
             return outcome;
         }
         let tip = api.final_block(name, chain.finalized.number, Duration::ZERO).await;
         let Some(tip) = if_there(tip)? else { return outcome };
         let finality = finality(api, &moment.height, tip);
-        change(depot, move |depot| {
-            for (to, taken) in counts {
-                let source = mailbox.source(&to, finality.clone()).expect("it has that row");
-                depot.follow(&to, source, taken);
-            }
-        })
-        .await;
-        if read_back(api, (name, chain.finalized.number), depot).await? {
+        filling
+            .change(move |Filling { depot, .. }| {
+                for (to, taken) in counts {
+                    let source = mailbox.source(&to, finality.clone()).expect("it has that row");
+                    depot.follow(&to, source, taken);
+                }
+            })
+            .await;
+        if read_back(api, (name, chain.finalized.number), filling).await? {
             api.depots.set(name, Duty::Missing);
-            self.copy(api, name, depot).await?;
+            self.copy(api, name, filling).await?;
+            let depot = &mut filling.depot;
             depot.unsought().keys().for_each(|to| depot.note_sought(to));
         }
         outcome
@@ -201,9 +223,9 @@ fn finality(api: &Api, height: &Finalized, tip: Proof) -> Finality {
 async fn read_back(
     api: &Api,
     (name, last): (&ChainName, u64),
-    depot: &mut Depot,
+    filling: &mut Filling,
 ) -> Result<bool, Problem> {
-    let (unsought, room) = (depot.unsought(), api.depots.room);
+    let (unsought, room) = (filling.depot.unsought(), filling.room);
     let mut tags = BTreeMap::from_iter(unsought.keys().map(|to| (to.clone(), to.tag())));
     let (mut has_a_gap, mut gone_in_a_row, mut bytes, mut outcome) = (false, 0, 0, Ok(()));
     for number in (1..=last).rev() {
@@ -225,21 +247,22 @@ async fn read_back(
             if letter.numbers().start <= unsought[to] {
                 tags.remove(to);
                 if !has_a_gap {
-                    depot.note_sought(to);
+                    filling.depot.note_sought(to);
                 }
             }
         }
         let is_full = bytes > room;
         bytes = if is_full { 0 } else { bytes };
         if !letters.is_empty() {
-            change(depot, move |depot| {
-                letters.iter().for_each(|(to, letter)| depot.add(to, letter));
-                is_full.then(|| depot.trim(room));
-            })
-            .await;
+            filling
+                .change(move |filling| {
+                    letters.iter().for_each(|(to, letter)| filling.depot.add(to, letter));
+                    is_full.then(|| filling.trim());
+                })
+                .await;
         }
     }
-    outcome.map(|()| !depot.unsought().is_empty())
+    outcome.map(|()| !filling.depot.unsought().is_empty())
 }
 
 /// What a final block has sent to these receivers. Its header says whether its bundle is needed.

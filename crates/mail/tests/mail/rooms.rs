@@ -1,0 +1,87 @@
+//! What a producer lets its chain send, and what keepers then keep.
+
+use crate::world::*;
+use bytes::Bytes;
+use lattice_executor::mail::Outbox;
+use lattice_mail::{Depot, Envelope, Mailbox, Opened, ROOM_BYTES, Room};
+use lattice_relay::testing::chain;
+
+const LARGE: usize = 250_000;
+
+/// The child of a block with this mailbox.
+fn sending(mailbox: &Mailbox, to: usize, count: usize, bytes: usize) -> Opened {
+    let mut envelope = Envelope::new(mailbox.clone(), mailbox.time_ms + 1, Vec::new());
+    let sent = [(chain(to).to_string(), vec![vec![7; bytes]; count])].into();
+    envelope.record(Outbox { sent, ..Outbox::default() });
+    Opened::new(&envelope.before(&Bytes::new())).unwrap()
+}
+
+/// Gives how many messages were let through.
+fn fill(room: &mut Room, mailbox: &mut Mailbox, to: usize) -> usize {
+    let mut sent = 0;
+    while let block = sending(mailbox, to, 1, LARGE)
+        && room.vet(&block).is_ok()
+    {
+        (*mailbox, sent) = (block.mailbox, sent + 1);
+    }
+    sent
+}
+
+#[test]
+fn each_dead_receiver_takes_half_of_what_is_left_and_taking_frees_it() {
+    let (mut room, mut mailbox) = (Room::default(), Mailbox::default());
+    let sent = Vec::from_iter((1..=7).map(|to| fill(&mut room, &mut mailbox, to)));
+    assert_eq!(sent, [67, 33, 17, 8, 4, 2, 1]);
+    assert!(sent.iter().sum::<usize>() * (LARGE + 52) <= ROOM_BYTES);
+    assert_eq!(room.vet(&sending(&mailbox, 8, 100, 100)), Ok(()));
+    assert_eq!(room.vet(&sending(&mailbox, 1, 1, 1)).unwrap_err().to, chain(1));
+    room.note_taken(&chain(1), 67);
+    assert_eq!(fill(&mut room, &mut mailbox, 1), 34);
+}
+
+#[test]
+fn a_small_sibling_does_not_stand_for_a_large_one() {
+    let (mut room, empty) = (Room::default(), Mailbox::default());
+    let (small, large) = (sending(&empty, 1, 40, 1), sending(&empty, 1, 40, LARGE));
+    assert_eq!(room.vet(&small), Ok(()));
+    assert_eq!(room.vet(&sending(&small.mailbox, 1, 40, LARGE)), Ok(()));
+    assert!(room.vet(&sending(&large.mailbox, 1, 40, LARGE)).is_err());
+}
+
+#[test]
+fn after_a_start_messages_count_as_the_largest_until_they_are_weighed() {
+    let (mut world, mut room) = (World::new(4, 2), Room::default());
+    let hundred = Vec::from_iter((0..100).flat_map(|_| send_to(chain(1).as_str(), [1])));
+    let letters = [0; 2].map(|_| world.make(0, &hundred, &[]).letter(1));
+    let queued = sending(&world.preparation(0, b"").mailbox, 1, 100, 1);
+    let next = sending(&queued.mailbox, 1, 1, 1);
+    assert!(room.vet(&queued).is_err() && room.vet(&next).is_err());
+    room.weigh(&chain(1), &letters[1]);
+    assert_eq!(room.unweighed(&chain(1)), 0);
+    letters.iter().for_each(|letter| room.weigh(&chain(1), letter));
+    assert_eq!(room.loads(&next)[&chain(1)], 301 * 53);
+}
+
+#[test]
+fn no_new_message_pushes_out_a_kept_or_a_copied_one() {
+    let (mut world, room) = (World::new(4, 3), 10 * 53);
+    let [old, new] = [1, 2].map(|to| {
+        let body = Vec::from_iter((0..8).flat_map(|_| send_to(chain(to).as_str(), [1])));
+        let (letter, mut depot) = (world.make(0, &body, &[]).letter(to), Depot::default());
+        depot.follow(&chain(to), letter.source.clone(), 0);
+        depot.add(&chain(to), &letter);
+        (depot, letter)
+    });
+    let kept = |depot: &Depot| Vec::from_iter(depot.backlogs().values().map(|it| it.kept()));
+
+    let (mut keeper, firm) = (old.0.clone(), old.0.firm());
+    keeper.follow(&chain(2), new.1.source, 0);
+    keeper.adopt(new.0.clone());
+    keeper.trim_beside(room, &firm);
+    assert_eq!(kept(&keeper), [8, 2]);
+
+    let mut new_disk = new.0;
+    new_disk.follow(&chain(1), old.1.source, 0);
+    new_disk.adopt_firmly(keeper, room, &mut Default::default());
+    assert_eq!(kept(&new_disk), [8, 2]);
+}
