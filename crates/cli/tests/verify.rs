@@ -1,6 +1,6 @@
 //! `lattice verify`, given files that mix, repeat and add members.
 
-use lattice_protocol::{BlockId, Verdict};
+use lattice_protocol::{Awaited, BlockId, Digest, Opening, Succession, ValidatorSet, Verdict};
 use lattice_relay::testing::{Net, chain};
 use serde_json::{Value, json};
 use std::process::{Command, Output};
@@ -47,6 +47,38 @@ impl Papers {
         assert!(!output.stderr.contains(&0x1b), "{output:?}");
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
     }
+}
+
+/// Bug 2541. Evidence that a retired quorum has forged looks like this, so only the genesis can tell.
+#[test]
+fn retired_keys_frame_nobody() {
+    let papers = Papers::new();
+    let path = papers.folder.path().join("genesis");
+    let retired = ValidatorSet::from_json(&std::fs::read(&path).unwrap()).unwrap();
+    let follow_with = |disabled: u16| {
+        let awaited = Some(Awaited {
+            records: Digest::ZERO,
+            disabled: [disabled].into_iter().collect(),
+            absences: 0,
+            randomness: Digest::ZERO,
+            retention_ms: 1,
+            links: Vec::new(),
+        });
+        let opening = Opening { awaited, ..Opening::default() };
+        let mut next = retired.genesis().clone();
+        next.chains.clear();
+        next.follows = Some(Succession { opening, ..Succession::after(&retired, vec![None; 7]) });
+        std::fs::write(&path, next.to_json()).unwrap();
+    };
+    let offence = &papers.evidence["offence"];
+    let block = offence["block"].as_str().unwrap();
+    follow_with(papers.innocent);
+    assert_eq!(papers.verify(&["--offences"], &papers.evidence), None);
+    let trusted = papers.verify(&["--offences", "--trust-epoch", "1"], &papers.evidence);
+    assert!(trusted.unwrap().contains(block));
+    follow_with(offence["validator"].as_u64().unwrap() as u16);
+    let inherited = papers.verify(&["--offences"], &papers.evidence).unwrap();
+    assert!(inherited.contains("was disabled") && !inherited.contains(block), "{inherited}");
 }
 
 /// Copies of `value`, as text, in each of which one object is spoiled: it gains a member, repeats

@@ -11,8 +11,11 @@ use crate::{
 };
 use bytes::{Bytes, BytesMut};
 use futures::stream;
-use lattice_http::pass::{PASS_HEADER, SignedPass};
-use lattice_protocol::{Candidate, SignedHeader, ValidatorIndex, encode};
+use lattice_http::{
+    pass::{PASS_HEADER, SignedPass},
+    question::{RUN_NONCE_HEADER, overrun},
+};
+use lattice_protocol::{Candidate, Digest, Signature, SignedHeader, ValidatorIndex, encode};
 use reqwest::{Body, Method, RequestBuilder, Response, header};
 use std::{convert::Infallible, sync::Arc};
 use tokio::time::{sleep, timeout};
@@ -71,7 +74,8 @@ impl Client {
         let team = backers.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         let (signed, pass) = credentials(header, pass);
         let (lane, ahead) = self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
-        let mut is_warm = false;
+        let nonce = ahead.as_ref().map_or_else(|| Digest(rand::random()), |ahead| ahead.nonce);
+        let (mut is_warm, mut signature) = (false, None);
         let attempt = async {
             if let Some(Ahead { block, mut answer, .. }) = ahead {
                 // `block` lives until the outcome, or the connection would cool during the check.
@@ -80,15 +84,18 @@ impl Client {
                 // If that request breaks unanswered, the block goes the usual way.
                 if let Some(Ok(response @ Ok(_))) = self.unless_silent(answer.join_next()).await? {
                     is_warm = true;
-                    return self.outcome(self.judge(to, response).await?, heard).await;
+                    return self
+                        .outcome(self.judge(to, response).await?, &mut signature, heard)
+                        .await;
                 }
             }
             let step = async |name: &str, body: Bytes| {
-                self.upload(to, self.hand_in_step(to, name, &team, &signed, &pass), body).await
+                let request = self.hand_in_step(to, name, &team, &signed, &pass);
+                self.upload(to, request.header(RUN_NONCE_HEADER, nonce.to_string()), body).await
             };
             if bundle.len() <= config.unasked_bytes {
                 let response = self.unless_silent(step("send", bundle)).await??;
-                return self.outcome(response, heard).await;
+                return self.outcome(response, &mut signature, heard).await;
             }
             self.unless_silent(step("ask", bundle.slice(..ASK_BYTES))).await??;
             let response = tokio::select! {
@@ -96,11 +103,16 @@ impl Client {
                 response = step("send", bundle) => response?,
                 Err(silence) = self.take_pulse(to, &heard) => return Err(silence),
             };
-            self.outcome(response, heard).await
+            self.outcome(response, &mut signature, heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
         let outcome = match timeout(config.transfer_time, attempt).await.unwrap_or_else(late) {
             Ok(claimed) => self.certified(header, claimed).await,
+            // Deliveries count this refusal. Any other is only a reason to look for themselves.
+            Err(slow) if slow.code() == Some(Code::TooSlow) => {
+                let word = overrun(nonce, header.body.id());
+                self.check_signed(to, &word, signature).and(Err(slow))
+            }
             failed => failed,
         };
         match outcome {
@@ -188,8 +200,13 @@ impl Client {
         Ok(candidate)
     }
 
-    /// Reads an accepted hand-in's answer.
-    async fn outcome(&self, mut response: Response, heard: impl Fn()) -> Result<Candidate, Error> {
+    /// Reads an accepted hand-in's answer, and leaves an overrun's signature in `signed`.
+    async fn outcome(
+        &self,
+        mut response: Response,
+        signed: &mut Option<Signature>,
+        heard: impl Fn(),
+    ) -> Result<Candidate, Error> {
         let mut buffer = BytesMut::new();
         loop {
             heard();
@@ -198,6 +215,10 @@ impl Client {
                     HandInStep::Working => continue,
                     HandInStep::Saved(saved) => Ok(*saved),
                     HandInStep::Declined(problem) => Err(Error::said(problem)),
+                    HandInStep::Overrun { detail, signature } => {
+                        *signed = Some(signature);
+                        Err(Error::said(Code::TooSlow.because(detail)))
+                    }
                 };
                 // Only a connection that was read to its end can be used again.
                 tokio::spawn(timeout(self.0.config.request_time, read(response, 0)));

@@ -11,7 +11,8 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use lattice_protocol::{ChainName, ValidatorIndex};
+use lattice_http::question::RUN_NONCE_HEADER;
+use lattice_protocol::{ChainName, Digest, ValidatorIndex};
 use reqwest::{Body, Method, Response, header::CONNECTION};
 use std::{
     collections::BTreeMap,
@@ -43,6 +44,7 @@ pub(crate) struct Ahead {
     pub block: Sender<Block>,
     /// One task, which ends if this is dropped.
     pub answer: JoinSet<Result<Response, Error>>,
+    pub nonce: Digest,
     /// Pieces of padding that are still to be sent.
     unsent: Arc<AtomicUsize>,
 }
@@ -168,7 +170,9 @@ impl Client {
         let (hand_ins, gap) = (Arc::downgrade(&self.0.hand_ins), self.0.config.warm_gap);
         let may_pad = move || is_fast || hand_ins.strong_count() == 1;
         let body = body(receiver, unsent.clone(), may_pad, gap);
+        let nonce = Digest(rand::random());
         let request = self.request(Method::POST, to, "/v1/hand-in/ahead").body(body);
+        let request = request.header(RUN_NONCE_HEADER, nonce.to_string());
         let (request, pool) = (request.timeout(AHEAD_TIME), self.0.uploads.clone());
         let probe = self.request(Method::GET, to, "/healthz").timeout(self.0.config.request_time);
         let is_stranger = self.is_stranger(to);
@@ -179,7 +183,7 @@ impl Client {
             }
             carry(&pool, request).await
         };
-        Ahead { block, answer: JoinSet::from_iter([answer]), unsent }
+        Ahead { block, answer: JoinSet::from_iter([answer]), nonce, unsent }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{Client, Error};
 use lattice_http::question::{NONCE_HEADER, Question, SIGNATURE_HEADER, hash};
-use lattice_protocol::{Digest, Signature, ValidatorIndex};
+use lattice_protocol::{Digest, Signature, ValidatorIndex, Word};
 use reqwest::{Request, Response, StatusCode, header::HeaderValue};
 
 /// A request that was given a nonce. It is kept among its response's extensions.
@@ -51,7 +51,16 @@ impl Client {
     pub(crate) fn check_word(&self, claim: Claim, body: &[u8]) -> Result<(), Error> {
         let Some(Asked { validator, question, sent }) = claim.asked else { return Ok(()) };
         let word = question.answered(sent, claim.status, body);
-        if claim.signature.is_some_and(|it| word.is_by(self.validator_set(), validator, &it)) {
+        self.check_signed(validator, &word, claim.signature)
+    }
+
+    pub(crate) fn check_signed(
+        &self,
+        validator: ValidatorIndex,
+        word: &Word,
+        signature: Option<Signature>,
+    ) -> Result<(), Error> {
+        if signature.is_some_and(|it| word.is_by(self.validator_set(), validator, &it)) {
             return Ok(());
         }
         self.0.peers.lock().avoid(validator);

@@ -73,12 +73,12 @@ impl Gateway {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
                 }
                 Progress::Delayed(why) => self.note_obstacle(header, &why, false),
+                Progress::TurnedAway(why) => self.note_obstacle(header, &why, true),
                 Progress::Stored(_) => self.reach(header, Stage::Backed),
             });
             let ending = ending.await;
             match &ending {
                 Err(Undelivered::Undetermined(_)) => {}
-                Err(Undelivered::TurnedAway(why)) => self.note_obstacle(header, why, true),
                 Err(Undelivered::TooSlow(_)) if !self.is_undecided(header).await => {}
                 _ => return ending,
             }
@@ -300,7 +300,7 @@ pub(super) fn own_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::Lapsed => BlockStatus::lapsed(header),
         Undelivered::Orphaned => BlockStatus::new(header, Stage::Orphaned),
         // Readers are given the twin, for as long as its proof can be had.
-        Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+        Undelivered::Twin(_) | Undelivered::Undetermined(_) => {
             BlockStatus::new(header, Stage::Expired)
         }
     }
@@ -318,7 +318,7 @@ fn inherited_end(header: &Header, why: &Undelivered) -> BlockStatus {
         Undelivered::Lost { to, .. } => {
             own_end(header, &Undelivered::Lost { to: *to, is_sibling: false })
         }
-        Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_) => {
+        Undelivered::Twin(_) | Undelivered::Undetermined(_) => {
             BlockStatus::new(header, Stage::Expired)
         }
         _ => BlockStatus::new(header, Stage::Orphaned),

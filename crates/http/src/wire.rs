@@ -364,7 +364,7 @@ pub struct RelayEntry {
     pub header: RelayHeader,
 }
 
-/// One line of a backer's answer to a hand-in. The last is `saved` or `declined`.
+/// One line of a backer's answer to a hand-in. The last is any but `working`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum HandInStep {
@@ -373,4 +373,10 @@ pub enum HandInStep {
     #[schema(value_type = Object)]
     Saved(Box<Candidate>),
     Declined(Problem),
+    /// In place of `declined` with `too-slow`, if the request had `lattice-run-nonce`.
+    Overrun {
+        detail: String,
+        #[schema(value_type = String)]
+        signature: lattice_protocol::Signature,
+    },
 }

@@ -5,7 +5,7 @@
 
 use crate::{
     Awaited, Digest, FinalityCertificate, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS,
-    Opening, Proposal, ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format,
+    Opening, Proposal, PublicKey, ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format,
     link::difference,
 };
 use borsh::BorshSerialize;
@@ -181,6 +181,20 @@ impl ValidatorSet {
 
     pub fn opening(&self) -> Option<&Opening> {
         self.genesis().follows.as_ref().map(|follows| &follows.opening)
+    }
+
+    /// Whether this genesis itself says that the key was disabled before its epoch began. Retired keys
+    /// can forge any evidence, but not this.
+    pub fn has_inherited_offender(&self, key: &PublicKey) -> bool {
+        let Some(opening) = self.opening() else { return false };
+        let former =
+            self.seats().zip(opening.awaited.as_ref()).into_iter().flat_map(|(seats, it)| {
+                it.disabled
+                    .iter()
+                    .filter_map(|index| seats.predecessor_keys.get(usize::from(index)))
+            });
+        let carried = opening.disabled.iter().filter_map(|it| self.member(it.validator));
+        former.map(|it| it.identity).chain(carried.map(|it| it.identity)).any(|it| it == *key)
     }
 
     /// Only an epoch to which chains are handed over has them.

@@ -23,6 +23,9 @@ pub enum Progress {
     Accepted(Instant),
     /// Why it is not stored yet, every few seconds. Backers may lie, so this ends nothing.
     Delayed(String),
+    /// Proxies in front of its backers do not let it through, which waiting seldom mends. No validator
+    /// has signed that, so it ends nothing either.
+    TurnedAway(String),
     /// Verified and recent: the bundle can be rebuilt whatever happens to a third of the validators.
     /// A sibling may be stored too, and take its place.
     Stored(Candidate),
@@ -61,9 +64,6 @@ pub enum Undelivered {
     /// This claims nothing: the block may be final, or may become so.
     #[error("it may or may not be final: {0}")]
     Undetermined(String),
-    /// The proxies in front of its backers do not let it through. This claims nothing either.
-    #[error("it may or may not be final: {0}")]
-    TurnedAway(String),
     /// Its backers decline it for its time. This claims nothing either, since faster ones may sign.
     #[error(
         "it may or may not be final: {0}; put less work in it, or ask the registrar for more cpu_ms"
@@ -93,10 +93,7 @@ impl Client {
             None => driver::run(self, draft, &own, parent.subscribe(), on_progress).await,
         };
         own.reach(match &ending {
-            Ok(_)
-            | Err(
-                Undelivered::Twin(_) | Undelivered::Undetermined(_) | Undelivered::TurnedAway(_),
-            ) => Fate::Unknown,
+            Ok(_) | Err(Undelivered::Twin(_) | Undelivered::Undetermined(_)) => Fate::Unknown,
             Err(Undelivered::Lost { to, .. }) => Fate::Lost(*to),
             Err(
                 Undelivered::RefusedByTerms(_)

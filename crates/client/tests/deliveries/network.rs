@@ -4,6 +4,7 @@ use crate::signing::Signing;
 use axum::{
     Json,
     body::Body,
+    http::HeaderMap,
     response::{IntoResponse, Response},
 };
 use futures::{FutureExt, future::BoxFuture};
@@ -38,13 +39,15 @@ pub struct Request {
     pub body: Body,
     #[allow(dead_code, reason = "only `thirds` reads it")]
     pub query: String,
+    #[allow(dead_code, reason = "only `deliveries` reads it")]
+    pub headers: HeaderMap,
 }
 
 impl Request {
     pub fn new(path: &str, body: Body) -> Self {
         let parts: Vec<_> = path.split('/').map(String::from).collect();
         let (to, path) = (parts[1].parse().unwrap(), parts.into_iter().skip(3).collect());
-        Self { to, path, is_ask: false, body, query: String::new() }
+        Self { to, path, is_ask: false, body, query: String::new(), headers: HeaderMap::new() }
     }
 
     pub fn path(&self) -> Vec<&str> {
@@ -136,7 +139,8 @@ impl Network {
             let body = sent.body_mut().take().map_or(Body::empty(), Body::new);
             let query = sent.url().query().unwrap_or_default().into();
             let is_ask = sent.url().as_str().ends_with("step=ask");
-            answer(Request { is_ask, query, ..Request::new(sent.url().path(), body) })
+            let headers = sent.headers().clone();
+            answer(Request { is_ask, query, headers, ..Request::new(sent.url().path(), body) })
         })
     }
 }

@@ -1,9 +1,15 @@
 //! "Refused" and "orphaned" are promises, so neither a lying third nor a late validator may cause them.
 
-use crate::network::{Network, Request};
-use axum::response::IntoResponse;
-use lattice_client::{Client, Code, Draft, Problem, Undelivered};
-use lattice_protocol::{MAX_BUNDLE_BYTES, Seed, SignedHeader, SigningKey};
+use crate::{
+    network::{Network, Request},
+    signing::{Signing, last_line, run_asked},
+};
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use lattice_client::{Client, Code, Draft, Problem, Undelivered, wire::HandInStep};
+use lattice_protocol::{BlockId, Digest, MAX_BUNDLE_BYTES, Seed, SignedHeader, SigningKey};
 use std::{future::pending, time::Duration};
 use tokio::time::timeout;
 
@@ -90,5 +96,28 @@ async fn only_what_is_wrong_with_the_block_itself_is_refused_here() {
 #[tokio::test(start_paused = true)]
 async fn a_block_that_is_too_slow_for_every_backer_ends() {
     let (own, _) = endings(4, |_| Some((Code::TooSlow, None))).await;
-    assert!(own.is_some(), "the delivery never ends");
+    assert!(matches!(own, Some(Undelivered::TooSlow(_))), "{own:?}");
+}
+
+/// Bug 2540. The last three are true signatures: of another backer, another run and another block.
+#[tokio::test(start_paused = true)]
+async fn a_proxy_cannot_call_a_block_too_slow() {
+    type Lie = fn(&Signing, usize, (Digest, BlockId)) -> Response;
+    let lies: [Lie; 5] = [
+        |_, _, _| (Code::TooSlow.status(), Json(Code::TooSlow.because("made up"))).into_response(),
+        |_, _, _| last_line(&HandInStep::Declined(Code::TooSlow.because("made up"))),
+        |keys, _, run| keys.overran(0, run),
+        |keys, at, (_, block)| keys.overran(at, (Digest::ZERO, block)),
+        |keys, at, (nonce, _)| keys.overran(at, (nonce, BlockId::ZERO)),
+    ];
+    let network = Network::new(4, "validators");
+    for (number, lie) in lies.into_iter().enumerate() {
+        let signing = Signing::of(&network.net);
+        let client = network.client(move |request: Request| {
+            let lie = run_asked(&request.headers).map(|run| lie(&signing, request.to.into(), run));
+            async move { lie.unwrap_or_else(|| Code::Busy.because("later").into_response()) }
+        });
+        let draft = network.draft(network.info.included, 8);
+        assert_eq!(ending(&client, &draft).await, None, "lie {number}");
+    }
 }

@@ -8,7 +8,7 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use lattice_client::{
-    Client, Code, Draft, Undelivered,
+    Client, Code, Draft, Progress,
     wire::{ASK_BYTES, HEARTBEAT},
 };
 use parking_lot::Mutex;
@@ -148,8 +148,9 @@ async fn a_backer_is_replaced_during_a_slow_upload_only_if_it_is_frozen() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn proxies_end_a_delivery_only_if_they_leave_no_two_backers_and_are_not_all_liars() {
-    for (validators, limited, ends) in
+async fn proxies_end_no_delivery_and_are_blamed_if_they_leave_no_two_backers_and_are_not_all_liars()
+{
+    for (validators, limited, are_blamed) in
         [(10, 9, true), (10, 8, false), (31, 10, false), (100, 34, true), (100, 33, false)]
     {
         let network = Network::new(validators, "validators");
@@ -160,10 +161,16 @@ async fn proxies_end_a_delivery_only_if_they_leave_no_two_backers_and_are_not_al
             }
         });
         let draft = network.draft(network.info.included, 8);
-        let ending = timeout(Duration::from_secs(3), client.deliver(&draft, |_| ())).await;
-        let is_told =
-            matches!(&ending, Ok(Err(Undelivered::TurnedAway(why))) if why.contains("413"));
-        assert_eq!((ending.is_ok(), is_told), (ends, ends), "{limited} of {validators}");
+        let is_told = Mutex::new(false);
+        let note = |progress| {
+            *is_told.lock() |= matches!(progress, Progress::TurnedAway(why) if why.contains("413"));
+        };
+        let ending = timeout(Duration::from_secs(3), client.deliver(&draft, note)).await;
+        assert_eq!(
+            (ending.is_ok(), *is_told.lock()),
+            (false, are_blamed),
+            "{limited} of {validators}"
+        );
     }
 }
 

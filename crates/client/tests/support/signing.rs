@@ -8,11 +8,19 @@ use axum::{
     extract::Request,
     http::{HeaderMap, Method, Uri},
     middleware::{Next, from_fn},
-    response::Response,
+    response::{IntoResponse, Response},
 };
-use lattice_client::{Carrier, Client, Error};
-use lattice_http::{question::Question, server::signed};
-use lattice_protocol::{Signature, ValidatorKeys, ValidatorSet, Word};
+use lattice_client::{
+    Carrier, Client, Code, Error,
+    wire::{HandInStep, SIGNED_HEADER},
+};
+use lattice_http::{
+    question::{Question, RUN_NONCE_HEADER, nonce, overrun},
+    server::signed,
+};
+use lattice_protocol::{
+    BlockId, Digest, Signature, SignedHeader, ValidatorKeys, ValidatorSet, Word, decode,
+};
 use lattice_relay::testing::Net;
 use std::sync::Arc;
 
@@ -26,6 +34,16 @@ pub fn addressed(method: &Method, uri: &Uri, headers: &HeaderMap) -> (usize, Opt
     (at.parse().unwrap(), Question::new(method, target, headers))
 }
 
+/// The nonce and the block of a hand-in.
+pub fn run_asked(headers: &HeaderMap) -> Option<(Digest, BlockId)> {
+    let header: SignedHeader = decode(&hex::decode(headers.get(SIGNED_HEADER)?).ok()?).ok()?;
+    Some((nonce(headers, RUN_NONCE_HEADER)?, header.body.id()))
+}
+
+pub fn last_line(step: &HandInStep) -> Response {
+    (serde_json::to_string(step).unwrap() + "\n").into_response()
+}
+
 impl Signing {
     pub fn of(net: &Net) -> Self {
         Self(net.validator_set.clone(), net.keys.clone())
@@ -33,6 +51,17 @@ impl Signing {
 
     pub fn sign(&self, at: usize, word: &Word) -> Signature {
         word.sign(&self.0, &self.1[at].seed.identity())
+    }
+
+    pub fn overran(&self, at: usize, (nonce, block): (Digest, BlockId)) -> Response {
+        let signature = self.sign(at, &overrun(nonce, block));
+        last_line(&HandInStep::Overrun { detail: "no".into(), signature })
+    }
+
+    /// A stand-in's `too-slow` to a hand-in, as a backer gives it.
+    fn as_backer(&self, at: usize, run: Option<(Digest, BlockId)>, answer: Response) -> Response {
+        let run = run.filter(|_| answer.extensions().get() == Some(&Code::TooSlow));
+        run.map_or(answer, |run| self.overran(at, run))
     }
 
     /// Signs `answer` for a request whose body was `sent`.
@@ -55,7 +84,8 @@ impl Signing {
             async move {
                 let asked = addressed(request.method(), request.uri(), request.headers());
                 if asked.1.is_none() {
-                    return next.run(request).await;
+                    let run = run_asked(request.headers());
+                    return signing.as_backer(asked.0, run, next.run(request).await);
                 }
                 let (head, body) = request.into_parts();
                 let sent = to_bytes(body, usize::MAX).await.unwrap();
@@ -76,10 +106,12 @@ impl Signing {
             let asked = addressed(request.method(), &uri, request.headers());
             let sent = request.body().and_then(|body| body.as_bytes()).unwrap_or_default().to_vec();
             let limit = *request.timeout().expect("a time limit");
+            let (signing, run) = (self.clone(), run_asked(request.headers()));
             let answer = self.clone().answer(asked, sent.into(), answer(request));
             let answer = tokio::time::timeout(limit, answer);
             Box::pin(async move {
                 let answer = answer.await.map_err(|_| Error::Unreachable("timed out".into()))?;
+                let answer = signing.as_backer(asked.0, run, answer);
                 Ok(answer.map(|body| reqwest::Body::wrap_stream(body.into_data_stream())).into())
             })
         });

@@ -9,11 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{TryFutureExt, stream};
+use futures::{FutureExt, TryFutureExt, stream};
 use lattice_client::is_saved;
 use lattice_http::{
     Code, Problem,
     pass::{PASS_HEADER, Pass, SignedPass},
+    question::{RUN_NONCE_HEADER, nonce, overrun},
     server::{
         Binary, Caller, Connection, Hint, Permit, Query, Reads, declared_length, receive,
         receive_on,
@@ -21,8 +22,8 @@ use lattice_http::{
     wire::{ASK_BYTES, HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER, UNBUFFERED},
 };
 use lattice_protocol::{
-    BlockId, Candidate, ChainUpdate, Entry, PublicKey, Signature, SignedChainUpdate, SignedHeader,
-    ValidatorIndex, decode,
+    BlockId, Candidate, ChainUpdate, Digest, Entry, PublicKey, Signature, SignedChainUpdate,
+    SignedHeader, ValidatorIndex, decode,
 };
 use lattice_relay::{Chain, Standing};
 use lattice_validator::{Declined, HandIn};
@@ -81,6 +82,7 @@ struct Head<'a> {
     pass: &'a [u8],
     step: Option<Step>,
     is_proxied: bool,
+    nonce: Option<Digest>,
 }
 
 /// A pass that is wrong counts as none, since its key may just have been retired.
@@ -110,7 +112,9 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
     params(Team, ("lattice-header" = String, Header, description = "Hex of the signed header"),
         ("lattice-pass" = Option<String>, Header, description = "Hex of a producer's signed \
             statement of the block's id and this backer's index. Without it, the hand-in competes \
-            with whoever replays the header")),
+            with whoever replays the header"),
+        ("lattice-run-nonce" = Option<String>, Header, description = "Hex of 32 random bytes. With \
+            it, a refusal of the block as too slow is signed")),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses((status = 200, description = "Heartbeats, then the outcome", body = HandInStep,
@@ -126,7 +130,9 @@ pub async fn hand_in(
     let header = signed_header(&headers)?;
     let pass = headers.get(PASS_HEADER).map_or(&[][..], |value| value.as_bytes());
     let is_proxied = headers.contains_key("x-forwarded-for");
-    answer(api, Head { header, backers: &backers, pass, step, is_proxied }, connection, body).await
+    let nonce = nonce(&headers, RUN_NONCE_HEADER);
+    let head = Head { header, backers: &backers, pass, step, is_proxied, nonce };
+    answer(api, head, connection, body).await
 }
 
 /// A hand-in that is begun before its block exists, to keep TCP's window open for up to 300 s.
@@ -140,6 +146,7 @@ pub async fn hand_in(
 pub async fn ahead(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
     let mut padded = Padded::new(body);
@@ -148,13 +155,14 @@ pub async fn ahead(
     let (header, pass) = header.split_once(' ').unwrap_or((header, ""));
     let header = decode_header(header.as_bytes())?;
     let bundle = padded.bundle(header.body.bundle_bytes as usize);
-    let head = Head { header, backers, pass: pass.as_bytes(), step: None, is_proxied: false };
+    let (pass, nonce) = (pass.as_bytes(), nonce(&headers, RUN_NONCE_HEADER));
+    let head = Head { header, backers, pass, step: None, is_proxied: false, nonce };
     answer(api, head, connection, bundle).await
 }
 
 async fn answer(
     api: Arc<Api>,
-    Head { header, backers, pass, step, is_proxied }: Head<'_>,
+    Head { header, backers, pass, step, is_proxied, nonce }: Head<'_>,
     connection: Connection,
     body: Body,
 ) -> Result<Response, Problem> {
@@ -172,7 +180,7 @@ async fn answer(
         place.waiting.hold(receive_on(&place.upload, body, ASK_BYTES)).await??;
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let (work, reading) = begin(api, header, backers, place, body);
+    let (work, reading) = begin(api, header, backers, place, (body, nonce));
     if step == Some(Step::Send) {
         _ = reading.await;
         if is_proxied {
@@ -227,10 +235,11 @@ fn begin(
     header: SignedHeader,
     backers: Vec<ValidatorIndex>,
     Place { sender, waiting, upload, reserved }: Place,
-    body: Body,
+    (body, nonce): (Body, Option<Digest>),
 ) -> (Work, oneshot::Receiver<()>) {
     let (block, length, caller) = (header.body.id(), header.body.bundle_bytes, Caller::current());
     let (read, reading) = oneshot::channel();
+    let validator = api.validator.clone();
     let work = async move {
         let _reserved = reserved;
         let bundle = waiting.hold(receive_on(&upload, body, length as usize)).await??;
@@ -247,8 +256,16 @@ fn begin(
         }
         backed.map_err(problems::declined)
     };
+    let work = work.inspect_err(move |problem| log_refusal(block, problem));
+    let last_line = work.map(move |outcome| match (outcome, nonce) {
+        (Ok(candidate), _) => HandInStep::Saved(Box::new(candidate)),
+        (Err(Problem { code: Code::TooSlow, detail, .. }), Some(nonce)) => {
+            HandInStep::Overrun { detail, signature: validator.sign_word(&overrun(nonce, block)) }
+        }
+        (Err(problem), _) => HandInStep::Declined(problem),
+    });
     // A task of its own, so that the backer's work goes on if the producer hangs up.
-    (tokio::spawn(work.inspect_err(move |problem| log_refusal(block, problem))), reading)
+    (tokio::spawn(last_line), reading)
 }
 
 /// The workers charge a bundle to its chain, although anyone can replay a header with other bytes.
@@ -276,14 +293,13 @@ async fn screen(
     work.await.map_err(|error| Code::Internal.because(error))?
 }
 
-type Work = JoinHandle<Result<Candidate, Problem>>;
+type Work = JoinHandle<HandInStep>;
 
 async fn next_line(work: Option<Work>) -> Option<(Result<Bytes, Infallible>, Option<Work>)> {
     let mut work = work?;
     let (step, work) = match timeout(HEARTBEAT, &mut work).await {
         Err(_) => (HandInStep::Working, Some(work)),
-        Ok(Ok(Ok(candidate))) => (HandInStep::Saved(Box::new(candidate)), None),
-        Ok(Ok(Err(problem))) => (HandInStep::Declined(problem), None),
+        Ok(Ok(last)) => (last, None),
         Ok(Err(error)) => (HandInStep::Declined(Code::Internal.because(error)), None),
     };
     let mut line = serde_json::to_vec(&step).ok()?;

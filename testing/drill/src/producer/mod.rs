@@ -146,7 +146,7 @@ impl Producer {
                     sent.accepted_ms.get_or_insert(now_ms.saturating_sub(ago_ms));
                 }
                 Progress::Stored(_) => _ = sent.saved_ms.get_or_insert(now_ms),
-                Progress::Delayed(_) => {}
+                Progress::Delayed(_) | Progress::TurnedAway(_) => {}
             });
         };
         let proof = self.client.deliver(draft, progress).await.inspect_err(|undelivered| {
