@@ -1,6 +1,6 @@
 # Bug 1400: A gateway on a backup signs a sibling of a block that it stored under a new key
 
-**Fixed in part.** [The review of the milder checks](../reviews/milder-checks.md) found it on real processes, by playing `once_dropped` of the act `crowds` as it was before 5d56d9e0.
+**Fixed,** but for what the last section lists. [The review of the milder checks](../reviews/milder-checks.md) found it on real processes, by playing `once_dropped` of the act `crowds` as it was before 5d56d9e0.
 
 **How it showed.** A block was stored, and the chain's key was replaced, so the gateway dropped it. Its disk was copied. Under the new key the block was posted and stored again, and all lost power before its inclusion.
 On the copy, the gateway then answered 200 to another block on the same parent.
@@ -17,6 +17,10 @@ The gateway cannot cure this alone: its backup looks like an intact disk, which 
 
 **Lying backers** could still withhold the new signature. They asked the holders to vote again for the chunk that they had, and put the new header beside those votes.
 Version 4 ends that: [an availability vote names the producer's key](../decisions/gateway/votes-name-the-producer.md).
+
+**A standby needed no liar.** Backers answered its hand-in with the first gateway's certificate, and it called the block stored. Then the first key was retired, the standby lost its disk, and a sibling won.
+Now only a certificate for a producer's own key makes a block stored, and a backer saves a block once for each key. [The decision](../decisions/gateway/votes-name-the-producer.md#a-saving-for-each-key) has the options.
+The cases `stored_by_a_standby` and `stored_only_under_another_key` failed before.
 
 **A try that failed.** At its start, the gateway signed and took up any listed block that it had itself dropped, since that is no thief's. The expected failure then passed.
 But a plain restart then took back a parent that it had called free, and `a_dropped_block_does_not_hold_its_gateway_up` failed. That needs no liar, so this was not kept.

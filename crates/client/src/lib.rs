@@ -49,10 +49,10 @@ pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use lattice_producer::{
-    chosen,
+    begins_a_line, chosen,
     deliver::{Config, machine},
 };
-pub use lines::{begins_a_line, has_body, is_body};
+pub use lines::{has_body, is_body};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
 pub use memory::Memory;
 pub use proven::ProvenChain;

@@ -3,10 +3,10 @@
 //! An id covers a block's encoding, rules, time, parts and envelope, so one body can be signed as several
 //! *twins*. They have one line, and the final block with their number shows whether that has won.
 
-use crate::{Client, Error, blocking, describes};
+use crate::{Client, Error, begins_a_line, blocking, describes};
 use bytes::Bytes;
 use lattice_mail::Opened;
-use lattice_protocol::{Header, Mail, Tip, ValidatorSet};
+use lattice_protocol::{Header, Mail, ValidatorSet};
 
 /// Whether the block of `header` has this bundle, or its body. Either may lack an envelope, and what
 /// only looks like one is opened too.
@@ -22,13 +22,6 @@ pub fn is_body(validator_set: &ValidatorSet, header: &Header, body: &[u8]) -> bo
         None if header.is_old() => describes(validator_set, header, body),
         None => header.parent_line.then(body) == header.line,
     }
-}
-
-/// Whether a twin of its parent may have another line than it says. Blocks of versions 1 to 3 have
-/// none, so the first one above them begins its line with an id.
-pub fn begins_a_line(header: &Header) -> bool {
-    let parent = header.parent_tip();
-    parent.number > 0 && parent == Tip::start(parent.number, parent.id, parent.head)
 }
 
 /// [`Client::is_final_as`], if the lines tell.

@@ -5,7 +5,8 @@
 //! under another id. A team that took its block for lost would send the contents again.
 
 use crate::{
-    Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, blocking, describes, draft,
+    Client, Code, Draft, Error, Progress, ProvenChain, Undelivered, begins_a_line, blocking,
+    describes, draft,
 };
 use lattice_protocol::{
     BlockId, ChainInfo, ChainName, Header, Line, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
@@ -42,7 +43,7 @@ pub struct Crossing {
     final_number: u64,
     /// Blocks that are known to have lost their numbers to rivals. Those with lines need no such record.
     losers: BTreeSet<BlockId>,
-    /// Of the blocks that have crossed, by their new ids. Those of versions 1 to 3 come without.
+    /// Of the final tip and the blocks that have crossed, by their new ids, unless they are guesses.
     lines: BTreeMap<BlockId, Line>,
     /// From each old id to its twin's.
     pub twins: BTreeMap<BlockId, BlockId>,
@@ -72,7 +73,8 @@ impl Client {
         };
         let (asking, final_number) =
             (self.as_past(), terms.as_ref().map_or(0, |it| it.finalized.number));
-        let (losers, lines, twins) = Default::default();
+        let lines = terms.iter().map(|it| (it.finalized.id, it.finalized.line)).collect();
+        let (losers, twins) = Default::default();
         Crossing { client: self, asking, terms, final_number, losers, lines, twins }
     }
 
@@ -125,7 +127,10 @@ impl Crossing {
             }
             sleep(LONGEST_PAUSE).await;
         };
-        self.lines.insert(header.id(), header.tip().line);
+        let is_final = header.number <= self.final_number && header != draft.header.body;
+        if is_final || !begins_a_line(&header) || self.lines.contains_key(&header.parent) {
+            self.lines.insert(header.id(), header.tip().line);
+        }
         if header != draft.header.body {
             self.twins.insert(draft.id(), header.id());
         }
@@ -153,7 +158,11 @@ impl Crossing {
         }
         let rules = self.terms.as_ref().map_or(old.rules, |it| it.renamed(old.rules));
         let (header, stated) = (Header { rules, ..old.clone() }, old.parent_tip());
-        let line = self.lines.get(&parent).copied().unwrap_or(stated.line);
+        // A guess is never passed on as a line. Each block above a gap begins its own, so that whoever
+        // meets its header can tell.
+        let guess = Tip::start(stated.number, parent, stated.head).line;
+        let unknown = if begins_a_line(&old) { guess } else { stated.line };
+        let line = self.lines.get(&parent).copied().unwrap_or(unknown);
         let parent = Tip { id: parent, line, ..stated };
         let twin = blocking(move || twin(&validator_set, &header, parent, &bundle)).await;
         // The relay chain bars a lapsed block only by its id. Any later one has a parent that it bars.

@@ -107,11 +107,6 @@ impl Gateway {
     /// A block is no orphan if its ancestor has only lost to its own twin. Its bundle can still follow.
     async fn end_by_ancestors(&self, header: &Header, why: Undelivered) -> Undelivered {
         match why {
-            Undelivered::Lost { .. } if self.ledger.borrow().may_have_guessed(header) => {
-                return Undelivered::Undetermined(
-                    "an ancestor may be final under another id".into(),
-                );
-            }
             Undelivered::Orphaned => {}
             Undelivered::Undetermined(_) if header.number > self.ledger.borrow().final_number() => {
             }

@@ -43,8 +43,8 @@ impl Ledger {
     pub(super) fn has_loose_child_for(&self, parent: &Header) -> bool {
         let child = self.alive.get(&(parent.number + 1));
         child.filter(|it| self.loose.contains(&it.id)).is_some_and(|Alive { header, .. }| {
-            let may_be_guessed = begins_a_line(header) || self.may_have_guessed(header);
-            starts_after(header, parent) && (header.parent_line == parent.line || may_be_guessed)
+            starts_after(header, parent)
+                && (header.parent_line == parent.line || begins_a_line(header))
         })
     }
 

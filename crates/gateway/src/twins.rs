@@ -4,7 +4,7 @@
 //! false "it has lost", so every such answer asks here first, and an error claims nothing.
 
 use crate::{
-    Gateway, Ledger,
+    Gateway,
     grafts::if_known,
     questions::Care,
     rivals::{leads_elsewhere, parent_failed},
@@ -45,18 +45,6 @@ fn may_have_a_twin(block: BlockId) -> Problem {
     Code::Expired.because(format!(
         "block {block} may be final under another id, and what would show that is no longer kept"
     ))
-}
-
-impl Ledger {
-    /// Whether an ancestor has come from version 3 without its parent. Its line was then guessed, and
-    /// so was this one.
-    pub(super) fn may_have_guessed(&self, header: &Header) -> bool {
-        let parent = |child: &BlockStatus| self.status(child.parent);
-        let first = std::iter::successors(self.status(header.parent), parent).last();
-        first.is_some_and(|it| {
-            begins_a_line(&it.header) && it.stage != Stage::Final && it.lost_to.is_none()
-        })
-    }
 }
 
 impl Gateway {
@@ -145,13 +133,8 @@ impl Gateway {
             }
             // The parent's header may be gone, if it has lost.
             if block.number == tip.number + 1 && block.parent != tip.id && !begins_a_line(header) {
-                let is_sure = !self.ledger.borrow().may_have_guessed(header);
-                let lost = is_sure.then_some(Fate::Lost(tip.id));
-                return Ok(if header.parent_line == tip.line {
-                    Some(Fate::Twin(tip.number))
-                } else {
-                    lost
-                });
+                let is_twin = header.parent_line == tip.line;
+                return Ok(Some(if is_twin { Fate::Twin(tip.number) } else { Fate::Lost(tip.id) }));
             }
             id = block.parent;
         }
@@ -200,8 +183,7 @@ impl Gateway {
         let own =
             Header { parent: if has_crossed { winner.parent } else { own.parent }, ..own.clone() };
         let _turn = if begins_a_line(&own) { Some(self.fetches.acquire().await) } else { None };
-        let is_same = self.questions.client.is_final_as(&own, winner).await?;
-        Ok(is_same.filter(|is_same| *is_same || !self.ledger.borrow().may_have_guessed(&own)))
+        Ok(self.questions.client.is_final_as(&own, winner).await?)
     }
 
     /// Its stage may be old. Holders give a header even if too few validators can prove a stage.

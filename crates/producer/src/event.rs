@@ -9,6 +9,7 @@ use crate::{
     view::{Moment, Proven},
 };
 use lattice_http::{Problem, wire::BlockStatus};
+use lattice_mail::Opened;
 use lattice_protocol::{
     BlockId, Digest, Head, Header, Mail, PartCount, Proof, SignedHeader, ValidatorIndex,
 };
@@ -32,21 +33,18 @@ pub struct Post {
 }
 
 impl Post {
-    /// A post of a bundle that has no envelope.
+    /// Its bytes alone decide whether it has an envelope. If the rules did, one bundle could get two
+    /// lines across an upgrade, and be called lost where it is final.
     pub fn new(bundle: Bundle, parent: Option<BlockId>) -> Self {
+        let mail = Opened::new(bundle.bytes()).ok().map(|it| Box::new(it.mail()));
         Self {
-            body: bundle.hash(),
-            mail: None,
+            body: mail.as_ref().map_or(bundle.hash(), |mail| mail.body),
+            mail,
             bundle,
             parent,
             wishes: Wishes::default(),
             is_current: true,
         }
-    }
-
-    /// A post of a bundle whose envelope says this.
-    pub fn with_mail(bundle: Bundle, parent: Option<BlockId>, mail: Mail) -> Self {
-        Self { body: mail.body, mail: Some(mail.into()), ..Self::new(bundle, parent) }
     }
 }
 

@@ -26,7 +26,7 @@ pub use log::{Batch, Synced};
 pub use queue::Receipt;
 pub use record::{Bundle, Cause, Key, LOG_VERSION, PostId, Record, Signed, Wishes};
 pub use terms::chosen;
-pub use view::{Moment, Proven};
+pub use view::{Moment, Proven, begins_a_line};
 
 use admit::{Arrival, Spent};
 use deliver::{Config, Deliveries};

@@ -63,6 +63,12 @@ impl ChainBuckets {
         self.bucket(chain).wait(now, price, burst_ms * bursts)
     }
 
+    /// Whether the chain can pay for a block that is saved already, and still for so many new ones.
+    pub fn has_spare(&self, now: u64, chain: &Chain, new_blocks: u32) -> bool {
+        let (price, burst_ms) = self.terms(chain);
+        self.bucket(chain).wait(now, price * (1 + u64::from(new_blocks)), 2 * burst_ms) == 0
+    }
+
     /// A block that weighs more than an interval leaves a debt.
     pub fn charge(&mut self, now: u64, chain: &Chain, weight_ms: u64) {
         let ((_, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));

@@ -62,8 +62,7 @@ A body that is prepared twice can get two envelopes. The second may stand for th
 ## Blocks from before lines
 
 The first block above those of version 3 begins its line with its parent's id. If a queue crosses without its first file, that id is a guess, and another gateway's twin has another line.
-So a difference of lines makes no such block lost. Its body is compared, or it ends as `expired`. A gateway extends that to the descendants in its ledger.
-**It cannot do so for descendants that only validators hold.** That takes an upgrade, a lost file, and a question to a second gateway. It was reasoned, and not played.
+So a difference of lines makes no such block lost. Its body is compared, or it ends as `expired`. Each of its descendants [begins a line too](../../bugs/bug-2521-a-guessed-line-was-passed-on.md), so the same holds for them at any gateway.
 
 ## The tests
 

@@ -11,9 +11,22 @@
 | **Votes name the key, and a holder keeps each signature** | Chosen |
 
 **The rule.** A vote signs the block, the key and the tick. A holder signs only once that key's signature is synced with the chunk. Inclusion checks the certificate against the key of the candidate's header.
-That is stricter than before, so a certificate still shows all that it did. The client takes another gateway's certificate only while its key is a producer. Without that, liars would just show the old candidate.
+That is stricter than before, so a certificate still shows all that it did. The client offers another gateway's certificate only while its key is a producer.
 
 **The cost.** A vote, and a request for one, grow by 32 bytes. Among 600 at 71 blocks a second, with three backers, that is 7 kB/s for each validator (calculated). Certificates, relay blocks and stored chunks keep their bytes.
 A second key costs its chain one more token, and each holder one more write of the chunk. Backers whom two gateways give one block under two keys cannot share votes, so each waits until it covers the other's holders. The case `stored_under_two_keys` plays that. About 70 lines.
 
 **The tests.** `a_vote_needs_its_producers_signature_on_disk_and_no_other_key_displaces_that` and `a_block_whose_new_signature_liars_have_withheld_is_not_called_stored`.
+
+## A saving for each key
+
+At first the client also called a block stored on another producer's certificate. That key can retire a moment later, so this was wrong. Now only its own counts. But a backer had one piece of work for a block, and so only the first key's certificate.
+
+| option | verdict |
+|---|---|
+| Change only the client | Right, but a standby would not hear "stored" for a queue that it has taken over until the backers forget it, which takes minutes |
+| The backer begins anew for the second key | Anybody could replay two headers in turn, at the chain's cost |
+| A saving for each key, always | Each costs a token, and backers have twice the chain's rate. Three gateways that post every block would starve new blocks |
+| **A saving for each key while the rate has room, and else the other key's certificate** | Chosen. The block is included either way, and only "stored" waits |
+
+The room that is kept is a whole burst while the relay chain would take a block, and one block otherwise. The second saving runs the rules again, which is simpler than sharing a verdict and is paid for. It took about 25 lines.

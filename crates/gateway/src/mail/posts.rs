@@ -14,7 +14,8 @@ impl Gateway {
         Ok(Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?))
     }
 
-    /// The mail of a posted bundle, if it has any. A chain without mail may begin its bundles in any way.
+    /// The mail of a posted bundle, if it has any. A whole envelope is never taken for part of a body:
+    /// the bundle would have another line than under rules with mail, and could be called lost.
     pub(crate) async fn open_post(
         &self,
         terms: &ChainInfo,
@@ -35,7 +36,11 @@ impl Gateway {
         }
         let before = self.header_for_mail(parent).await?.and_then(|it| it.mailbox());
         if before.is_none() && !self.uses_mail(terms, number).await? {
-            return Ok(None);
+            let bundle = bundle.clone();
+            return match blocking(move || Opened::new(&bundle)).await {
+                Ok(_) => Err(wrong("the chain's rules take no envelope; prepare the body again")),
+                Err(_) => Ok(None),
+            };
         }
         let (validator_set, chain, bundle) =
             (self.client.validator_set().clone(), self.chain.clone(), bundle.clone());

@@ -217,6 +217,11 @@ impl Gateway {
         let (rules, mailbox) =
             tokio::try_join!(self.rules_soon(number, hash), self.mailbox_of(parent))?;
         if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
+            let own = body.clone();
+            if blocking(move || Opened::new(&own)).await.is_ok() {
+                let why = "the chain has no mail, so a body may not begin with a whole envelope";
+                return Err(Code::InvalidBlock.because(why));
+            }
             let empty =
                 || Code::EmptyBundle.because("the chain has no mail, so the body may not be empty");
             return Some(Made { bundle: body, ..Made::default() })

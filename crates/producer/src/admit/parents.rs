@@ -22,13 +22,21 @@ impl Producer {
     pub(super) fn find_parent(&mut self, id: BlockId, ticket: Ticket) -> Result<PostId, Halt> {
         let proven = self.view.proven().cloned();
         let mut tips = proven.iter().flat_map(|it| [it.chain.finalized, it.chain.included]);
-        let by_header = || self.view.header(id).filter(|it| !it.is_old()).map(PostId::of);
-        let by_child = || self.view.child_of(id).map(PostId::parent_of);
-        let by_tip = tips.find(|tip| tip.id == id).map(PostId::from);
-        if let Some(parent) = by_tip.or_else(by_header).or_else(by_child) {
-            return Ok(parent);
+        if let Some(tip) = tips.find(|tip| tip.id == id) {
+            return Ok(tip.into());
         }
+        let by_header = self.view.header(id).filter(|it| !it.is_old());
+        let by_child = || self.view.child_of(id).map(|child| (child, PostId::parent_of(child)));
+        let found = by_header.map(|it| (it, PostId::of(it))).or_else(by_child);
+        let guessed = match found {
+            Some((header, _)) if self.view.may_be_guessed(header) => Some(header.number),
+            Some((_, parent)) => return Ok(parent),
+            None => None,
+        };
         let proven = proven.ok_or(Halt::Waits("its chain's tip"))?;
+        if let Some(number) = guessed {
+            return Err(self.find_first_line(&proven, number));
+        }
         let old = self.view.header(id).map(|old| old.number);
         if let Some(number) = old.or((id == BlockId::ZERO).then_some(0)) {
             return Err(self.find_first_line(&proven, number + 1));

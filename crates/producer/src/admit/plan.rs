@@ -8,7 +8,7 @@ use crate::{
     record::{PostId, Signed},
     sign::Draft,
     terms,
-    view::Proven,
+    view::{End, Proven},
 };
 use lattice_http::{Code, Problem};
 use lattice_protocol::BlockId;
@@ -36,8 +36,7 @@ impl Producer {
             (None, Some(top)) if has_turn => top.post,
             (None, _) => return Err(Halt::Works),
         };
-        let (number, line) = (parent.number.saturating_add(1), parent.line.then_hash(post.body));
-        let id = PostId { number, line };
+        let id @ PostId { number, .. } = self.id_of(post, parent);
         // These two need no word from the validators, so they are answered in an outage too.
         if let Some(end) = self.queue.end_of(id, parent, &self.view) {
             return Err(Halt::Ended(end));
@@ -60,6 +59,16 @@ impl Producer {
             return Err(disk_fails().into());
         }
         Ok(Plan::Take(signed.into()))
+    }
+
+    /// `lattice submit` and earlier releases sign a bundle whole if the rules use no mail, whatever it
+    /// begins with. A post of those bytes repeats that block.
+    fn id_of(&self, post: &Post, parent: PostId) -> PostId {
+        let number = parent.number.saturating_add(1);
+        let [whole, opened] = [post.bundle.hash(), post.body]
+            .map(|body| PostId { number, line: parent.line.then_hash(body) });
+        let is_final = matches!(self.queue.end_of(whole, parent, &self.view), Some(End::Final(_)));
+        if is_final || self.queue.is_live(whole) { whole } else { opened }
     }
 
     /// Another gateway, or an earlier disk, may have had this very post included. The terms then have

@@ -19,11 +19,10 @@ impl Producer {
         delivery: &mut Delivery,
         bundle: &Bundle,
     ) {
-        // Holders may have no other signature, and a start takes up no block of a retired key.
-        let candidate = delivery
-            .candidate
-            .as_ref()
-            .filter(|it| proven.chain.producers.contains(&it.header.key));
+        // Holders may have no other signature than a certificate's. Another gateway's key can retire
+        // without this one's, and a start takes up no block of a retired key.
+        let candidate =
+            delivery.candidate.as_ref().filter(|it| it.header.key == delivery.header.key);
         if let Some(tick) = candidate.map(|it| it.saved.tick).filter(|_| !delivery.is_stored) {
             delivery.is_stored = matches!(self.asks.want(Ask::Recent(tick)), Some(Ok(_)));
         }

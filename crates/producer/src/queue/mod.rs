@@ -127,7 +127,10 @@ impl Queue {
     pub fn end_of(&self, post: PostId, parent: PostId, view: &View) -> Option<End> {
         let by_ancestor = || self.ended.get(&parent)?.end?.passed_on();
         let known = self.ended.get(&post).and_then(|entry| entry.end);
-        known.or_else(by_ancestor).or_else(|| view.end_of(post, parent))
+        let end = known.or_else(by_ancestor).or_else(|| view.end_of(post, parent))?;
+        let is_guess = |entry: &Entry| view.may_be_guessed(&entry.newest().signed.header);
+        let is_unsure = known.is_none() && self.get(post).is_some_and(is_guess);
+        Some(if is_unsure && matches!(end, End::Lost(_)) { End::Expired } else { end })
     }
 
     /// Ends the posts that the view's proofs decide, and gives them.

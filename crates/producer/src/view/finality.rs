@@ -5,7 +5,15 @@
 
 use crate::record::PostId;
 use lattice_http::{Code, Problem};
-use lattice_protocol::{BlockId, Proof, RulingKind, Tip};
+use lattice_protocol::{BlockId, Header, Proof, RulingKind, Tip};
+
+/// Whether a twin of its parent may have another line than it says. Blocks of versions 1 to 3 have
+/// none, so the first one above them begins its line with an id. So does each one of them that has
+/// crossed without an ancestor, since only all its ancestors' bodies give its true line.
+pub fn begins_a_line(header: &Header) -> bool {
+    let parent = header.parent_tip();
+    parent.number > 0 && parent == Tip::start(parent.number, parent.id, parent.head)
+}
 
 /// A finality proof that the edge has verified.
 pub(crate) struct Finality {

@@ -3,6 +3,7 @@
 mod finality;
 mod looks;
 
+pub use finality::begins_a_line;
 pub(crate) use finality::{End, Finality, Win};
 pub(crate) use looks::Looks;
 pub use looks::Moment;
@@ -108,6 +109,16 @@ impl View {
         let by_parent = || self.finality(parent.number)?.end_of(parent).passed_on();
         let by_age = || self.expired.contains(&post.number).then_some(End::Expired);
         by_own_number().or_else(by_parent).or_else(by_age)
+    }
+
+    /// Whether its line may be a guess, so that another line at its number shows nothing. It is none if
+    /// the final block there begins with the same.
+    pub fn may_be_guessed(&self, header: &Header) -> bool {
+        let winner = self.finality(header.number).map(|it| &it.proof().header);
+        let is_on_the_tip = |it: &Arc<Proven>| self.final_tip(it) == header.parent_tip();
+        begins_a_line(header)
+            && winner.is_none_or(|it| it.parent_line != header.parent_line)
+            && !self.proven().is_some_and(is_on_the_tip)
     }
 
     pub fn add_header(&mut self, header: Header) -> BlockId {

@@ -4,5 +4,6 @@ mod backers;
 mod bench;
 mod disks;
 mod ends;
+mod false_answers;
 mod lost_disks;
 mod posts;

@@ -22,13 +22,13 @@ pub enum AvailabilityJob {
         new: Option<Box<(SignedHeader, ProvenChunk)>>,
     },
     /// With the certificate that some of the availability votes have made already.
-    Certify(BlockId, AvailabilityVotes, Option<SavedCertificate>),
+    Certify(Saving, AvailabilityVotes, Option<SavedCertificate>),
     ReadChunk(BlockId),
 }
 
 pub enum AvailabilityDone {
     Held { saving: Saving, tick: u64, held: Option<Held> },
-    Certified(BlockId, Result<SavedCertificate, Sifted>),
+    Certified(Saving, Result<SavedCertificate, Sifted>),
     ChunkRead(BlockId, Option<Chunk>),
 }
 
@@ -69,10 +69,10 @@ impl JobRunner {
                 tracing::debug!(target: "lattice::block", %block, tick, synced, "chunk");
                 AvailabilityDone::Held { saving, tick, held }
             }
-            AvailabilityJob::Certify(block, availability_votes, earlier) => {
+            AvailabilityJob::Certify(saving, availability_votes, earlier) => {
                 let certify =
                     move || availability_votes.certify_beyond(&validator_set, earlier.as_ref());
-                AvailabilityDone::Certified(block, self.work(Urgency::Prompt, certify).await?)
+                AvailabilityDone::Certified(saving, self.work(Urgency::Prompt, certify).await?)
             }
             AvailabilityJob::ReadChunk(block) => AvailabilityDone::ChunkRead(
                 block,

@@ -70,7 +70,7 @@ impl Availability {
             AvailabilityDone::Held { saving, tick, held } => {
                 self.holder.on_held(ctx, tick, saving, held)
             }
-            AvailabilityDone::Certified(block, result) => backer.on_certified(ctx, block, result),
+            AvailabilityDone::Certified(saving, result) => backer.on_certified(ctx, saving, result),
             AvailabilityDone::ChunkRead(block, chunk) => self.server.on_read(ctx, block, chunk),
         }
     }

@@ -142,7 +142,7 @@ impl Team {
         let bytes = envelope.before(&body);
         let block = Opened::new(&bytes).expect("an offer fits its mailbox");
         let head = head_after(parent.head, &block);
-        let post = Post::with_mail(self.bodies.add_run(bytes, head), Some(parent.id), block.mail());
+        let post = Post::new(self.bodies.add_run(bytes, head), Some(parent.id));
         let wishes = Wishes { head: Some(head), ..Wishes::default() };
         posts.push(Post { wishes, ..post });
         self.gateway.post(posts.last()?.clone()).await.map(drop)
