@@ -1,6 +1,7 @@
 """A network of this release stops for good, and `lattice migrate` revives it. cases.py runs them."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 import time
@@ -178,6 +179,51 @@ def a_reviver_never_returns(net: Net) -> bool:
     assert "never vote" in migrate(net, "withdraw", "--config", first.home / "spare.toml").stderr
     team.moves_within(30)
     return have_kept_all(net, [team], net.v, 10)
+
+
+def expect_anchored(net: Net, server: Server, genesis: str) -> None:
+    """The newest genesis alone takes the proof of the first block."""
+    proof = until("it is served", lambda: net.ask(server, "/v1/chains/fast/final/1")["got"].get("anchor") and server)
+    (net.folder / "first.json").write_text(json.dumps(net.ask(proof, "/v1/chains/fast/final/1")["got"]))
+    net.must("verify", "--genesis", genesis, "first.json")
+
+
+@case("long")
+def revivals_and_changes(net: Net) -> bool:
+    """A revived epoch hands its chains over, and its successor is revived. The one that has closed cannot be."""
+    net.n = 4
+    net.found()
+    team, old = Team(net, "fast", 300, 1000).start(), list(net.v)
+    team.moves_within(30)
+    each(Server.kill, old)
+    _, genesis = revive(net, old)
+    each(Server.start, old)
+    team.moves_within(30)
+    expect_anchored(net, old[0], genesis)
+
+    shutil.copy(genesis, old[0].home / "genesis.json")
+    new = list(change_validators(net, dict(enumerate(old)), [0, 1, 2, 3, 4], 2).values())
+    team.moves_within(30)
+    for server in new:
+        until("it has inherited", (server.data / "inherited.json").exists)
+    each(Server.kill, net.v)
+    closed = "--config", old[0].home / "config.toml", "--folder", meeting(net, "closed")
+    refusal = migrate(net, "join", *closed, life_s=20)
+    assert "has closed" in refusal.stderr, refusal
+
+    new[0].wipe()
+    account, genesis = revive(net, new, folder="again")
+    assert not account["lacks_relay_blocks"] and not account["reverted"], account
+    each(Server.start, new)
+    team.moves_within(30)
+    # Bug 2603. The closed epoch has the first blocks, and nobody may deny them while it is down.
+    routes = "/bundle", "/proof", "number", ""
+    at_once(lambda route: [team.check(it, route, 1) for it in (new[0], new[1], team.gateway)], routes)
+    each(Server.start, old)
+    assert all(it.whole() for it in old)
+    team.moves_within(30)
+    assert all(team.check(team.gateway, route, 1) for route in routes)
+    return have_kept_all(net, [team], new, 20)
 
 
 @case("landing")

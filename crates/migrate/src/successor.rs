@@ -176,12 +176,18 @@ impl Evidence {
             links: old.links_with(heritage.closing.as_ref()),
         };
         let opening = Opening { height, time_ms, awaited: Some(awaited), ..Opening::default() };
+        let forebear = old.forebear_of_revival().filter(|it| it.until_ms > time_ms);
         let same = Succession::after(old, old.thresholds().indices().map(Some).collect());
         Genesis {
             version: format::GENESIS.version,
             params: Params { machines, ..old.params().clone() },
             chains: Vec::new(),
-            follows: Some(Succession { opening, records: heritage.records.clone(), ..same }),
+            follows: Some(Succession {
+                opening,
+                records: heritage.records.clone(),
+                forebear,
+                ..same
+            }),
             ..old.genesis().clone()
         }
     }

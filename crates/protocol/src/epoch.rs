@@ -4,9 +4,9 @@
 //! counts in another epoch, even where the keys are the same.
 
 use crate::{
-    Awaited, Digest, FinalityCertificate, Genesis, GenesisError, Keys, Link, MAX_VALIDATORS,
-    Opening, Proposal, PublicKey, ValidatorIndex, ValidatorSet, chain::hex_blob, decode, format,
-    link::difference,
+    Awaited, Digest, FinalityCertificate, Forebear, Genesis, GenesisError, Keys, Link,
+    MAX_VALIDATORS, Opening, Proposal, PublicKey, ValidatorIndex, ValidatorSet, chain::hex_blob,
+    decode, format, link::difference,
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -39,6 +39,9 @@ pub struct Succession {
     /// quorums' signatures, so the genesis hash leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revival: Option<FinalityCertificate>,
+    /// After a revival, the epoch that may still serve older blocks. It is a hint, which the hash leaves out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forebear: Option<Forebear>,
 }
 
 /// How an epoch's validators relate to those before them.
@@ -63,6 +66,7 @@ impl Succession {
             opening: Opening::default(),
             records: Bytes::new(),
             revival: None,
+            forebear: None,
         }
     }
 

@@ -100,6 +100,7 @@ pub use place::{Dropped, OpenPlace, Place, PlaceWitness, Places, StageProof};
 pub use proof::{FinalityCertificate, Proof, ProofError, Ruling, RulingKind};
 pub use readers::{Branch, ReaderWitness, Readers};
 pub use reservation::{MAX_CPU_MS, Machines, Reservation};
+pub use revival::Forebear;
 pub use run_time::RunTime;
 pub use saved::{AvailabilityVote, AvailabilityVotes, SavedCertificate, Saving};
 pub use signed::{BadSignature, ByValidator, KeySigned, Signed, Statement};

@@ -157,6 +157,7 @@ impl Net {
             version_since: Some(first.version_since_after()),
             predecessor_apis,
             revival: None,
+            forebear: None,
             seats: None,
             opening,
             records: Default::default(),

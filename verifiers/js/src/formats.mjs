@@ -202,6 +202,7 @@ const follows = struct({
   opening,
   records: omitted(blob, ""),
   revival: option(seal),
+  forebear: option(struct({ apis: list(string), until_ms: u64 })),
 });
 
 export const genesis = struct({

@@ -29,6 +29,8 @@ pub struct Predecessor {
     /// A first epoch has none, and a revival has the estate instead.
     pub client: Option<Client>,
     pub estate: Option<Estate>,
+    /// A revived epoch's own predecessor, and the relay time until which that serves.
+    forebear: Option<(Client, u64)>,
     state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
     pub heirlooms: Heirlooms,
     questions: Permits,
@@ -86,6 +88,9 @@ impl Predecessor {
         Self {
             client,
             estate,
+            forebear: validator_set
+                .forebear()
+                .map(|(it, until_ms)| (Client::of_past(it), until_ms)),
             validator_set,
             state: Box::new(state),
             heirlooms: Heirlooms::default(),
@@ -106,13 +111,16 @@ impl Predecessor {
                 (None, Some(header)) => {
                     past::inherited(own, BlockStatus::new(&header, Stage::Received))
                 }
-                (None, None) => Err(own),
+                (None, None) => {
+                    let status = self.ask(own.clone(), async |old| old.block(id).await).await?;
+                    past::inherited(own, status)
+                }
             };
         }
         if Reach::now() == Reach::Glance {
             return Ok(BlockStatus::ruled(&self.ruling(id, own).await?));
         }
-        let status = self.ask(own.clone(), |old| old.block(id)).await?;
+        let status = self.ask(own.clone(), async |old| old.block(id).await).await?;
         past::inherited(own, status)
     }
 
@@ -121,12 +129,15 @@ impl Predecessor {
             return Ok(proof);
         }
         self.unless_sought(|_, tip| tip.id == id)?;
-        if let Some(estate) = self.estate_for(&own) {
-            return self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?.ok_or(own);
+        if let Some(estate) = self.estate_for(&own)
+            && let Some(proof) =
+                self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?
+        {
+            return Ok(proof);
         }
         match Reach::now() {
-            Reach::Glance => self.ask(own, |old| glance(old, id)).await,
-            _ => self.ask(own, |old| old.ruling(id)).await,
+            Reach::Glance => self.ask(own, async |old| glance(&old, id).await).await,
+            _ => self.ask(own, async |old| old.ruling(id).await).await,
         }
     }
 
@@ -150,17 +161,21 @@ impl Predecessor {
         {
             return Err(own);
         }
-        if let Some(estate) = self.estate_for(&own) {
-            return self.within(estate.final_block(name, number)).await?.ok_or(own);
+        if let Some(estate) = self.estate_for(&own)
+            && let Some(proof) = self.within(estate.final_block(name, number)).await?
+        {
+            return Ok(proof);
         }
-        self.ask(own, |old| old.final_block(name, number)).await
+        self.ask(own, async |old| old.final_block(name, number).await).await
     }
 
     pub async fn bundle(&self, id: BlockId, own: Problem) -> Result<Bytes, Problem> {
-        if let Some(estate) = self.estate_for(&own) {
-            return self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await??.ok_or(own);
+        if let Some(estate) = self.estate_for(&own)
+            && let Some(bundle) = self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await??
+        {
+            return Ok(bundle);
         }
-        self.ask_within((&self.bundles, BUNDLE_TIME), own, |old| old.bundle(id)).await
+        self.ask_within((&self.bundles, BUNDLE_TIME), own, async |old| old.bundle(id).await).await
     }
 
     /// No client can ask a revived epoch itself, so this one answers for it even if it is asked alone.
@@ -202,23 +217,35 @@ impl Predecessor {
         Ok(())
     }
 
-    async fn ask<'a, T, F: Future<Output = Result<T, Error>>>(
-        &'a self,
+    /// The earlier epoch that this request must ask, if any.
+    fn source(&self) -> Option<Client> {
+        let forebear = self.forebear.as_ref().filter(|it| (self.state)().time_ms() <= it.1);
+        match (Reach::now(), forebear) {
+            (Reach::Thorough | Reach::Glance, Some((forebear, _))) => Some(forebear.clone()),
+            // No client knows of it. One that seeks a denial asks a third of us, so each asks few.
+            (Reach::Alone, Some((forebear, _))) => Some(forebear.hasty()),
+            (Reach::Alone | Reach::Copy, _) => None,
+            (Reach::Thorough | Reach::Glance, _) => {
+                self.client.clone().filter(|_| !self.has_retired())
+            }
+        }
+    }
+
+    async fn ask<T, F: Future<Output = Result<T, Error>>>(
+        &self,
         own: Problem,
-        read: impl FnOnce(&'a Client) -> F,
+        read: impl FnOnce(Client) -> F,
     ) -> Result<T, Problem> {
         self.ask_within((&self.questions, ANSWER_TIME), own, read).await
     }
 
-    async fn ask_within<'a, T, F: Future<Output = Result<T, Error>>>(
-        &'a self,
+    async fn ask_within<T, F: Future<Output = Result<T, Error>>>(
+        &self,
         (permits, time): (&Permits, Duration),
         own: Problem,
-        read: impl FnOnce(&'a Client) -> F,
+        read: impl FnOnce(Client) -> F,
     ) -> Result<T, Problem> {
-        let is_open =
-            past::is_absent(own.code) && !matches!(Reach::now(), Reach::Alone | Reach::Copy);
-        let Some(client) = self.client.as_ref().filter(|_| is_open && !self.has_retired()) else {
+        let Some(client) = past::is_absent(own.code).then(|| self.source()).flatten() else {
             return Err(own);
         };
         // Boxed, or every read of every network would carry the room for a client's survey.

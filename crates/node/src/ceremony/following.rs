@@ -164,6 +164,7 @@ impl Following {
             version_since,
             predecessor_apis,
             revival: None,
+            forebear: None,
             seats,
             opening,
             records,
