@@ -14,7 +14,8 @@
 ## What it costs
 
 - Each chain that has arrived adds a leaf to the state's tree: 900 for 600 among 300 chains. A network's first epoch has none.
-- An anchor is made for each request, with one read for each descendant. Those count against the caller's rate, as a history page's do. Clients of the library ask for none.
+- An anchor takes one read for each descendant, which counts against the caller's rate, as a history page's do. Clients of the library ask for none.
+- At first each request read them all again, so reading a chain's old blocks was quadratic. A server now remembers the headers. With about 400 descendants, among four on a busy machine, a validator's second and later answers took 11 ms where they took 120. Their 300 kB are the same.
 - A client asks once for each chain's arrival tip, when it first meets an old proof of that chain.
 - About 400 lines of Rust, and 45 of JavaScript.
 

@@ -1,19 +1,23 @@
 //! Giving the proof of an earlier epoch's block an [`Anchor`], so that it verifies with the newest genesis.
 
-use super::{Site, rate::Meter, routes::Since};
+use super::{Site, ancestry::Ancestry, rate::Meter, routes::Since};
 use crate::{Code, Problem};
 use axum::{Extension, Json};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use lattice_protocol::{Anchor, ArrivedTip, Header, Proof, RulingKind};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-/// Each takes a read, and some 700 bytes of the answer.
+/// Each takes one read for all callers, and some 700 bytes of the answer.
 const MOST_DESCENDANTS: u64 = 1024;
 const AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Ids prove all of it, so the epochs of one process can share it.
+static ANCESTRY: Mutex<Ancestry> = Mutex::new(Ancestry::new());
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -64,21 +68,34 @@ impl Site {
                     .map(|it| it.header)
             }
         };
-        let later =
-            stream::iter(block.number..number).map(|before| read(before + 1)).buffered(AT_ONCE);
-        let descendants = match later.boxed().try_collect::<Vec<Header>>().await {
-            // A fork's later blocks are refused as they are read.
-            Err(no) if no.code == Code::Unavailable => return Err(no),
-            Err(_) => return Ok(None),
-            Ok(descendants) => descendants,
-        };
-        let parents = descendants.iter().map(|it| it.parent).chain([id]);
-        if !parents.eq([block].into_iter().chain(&descendants).map(Header::id)) {
-            let why = "an earlier epoch's keys have proven a block that its chain did not arrive with, \
-                       so a quorum of them is in bad hands or was started from backups";
-            tracing::error!(block = %block.id(), "{why}");
-            return Err(Code::Unavailable.because(why));
+        let count = number.saturating_sub(block.number) as usize;
+        let mut known = ANCESTRY.lock().of(id, count);
+        let awaited = |known: &[Header]| known.last().map_or(id, |child| child.parent);
+        let unknown = (block.number..number - known.len() as u64).rev();
+        let mut headers =
+            stream::iter(unknown).map(|before| read(before + 1)).buffered(AT_ONCE).boxed();
+        while let Some(header) = headers.next().await {
+            match header {
+                Ok(header) if header.id() == awaited(&known) => known.push(header),
+                Ok(_) => return Err(left_behind(block)),
+                // A fork's later blocks are refused as they are read.
+                Err(no) if no.code == Code::Unavailable => return Err(no),
+                Err(_) => return Ok(None),
+            }
+            // At each step, so that a caller who runs out of time or rate gets further with its next try.
+            ANCESTRY.lock().keep(id, &known);
         }
-        Ok(Some(Anchor { descendants, ..anchor }))
+        if block.id() != awaited(&known) {
+            return Err(left_behind(block));
+        }
+        known.reverse();
+        Ok(Some(Anchor { descendants: known, ..anchor }))
     }
+}
+
+fn left_behind(block: &Header) -> Problem {
+    let why = "an earlier epoch's keys have proven a block that its chain did not arrive with, \
+               so a quorum of them is in bad hands or was started from backups";
+    tracing::error!(block = %block.id(), "{why}");
+    Code::Unavailable.because(why)
 }

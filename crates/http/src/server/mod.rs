@@ -1,6 +1,7 @@
 //! The server's side of HTTP, as far as validators and gateways share it: the reads, the limits,
 //! and the form of errors.
 
+mod ancestry;
 mod anchors;
 mod body;
 mod events;
