@@ -10,13 +10,15 @@ use lattice_relay::{
     Refusal, Rejection,
     testing::{Net, chain},
 };
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 /// It signs and confirms by what it has last heard.
 struct Gateway {
     heard: ChainInfo,
     /// Its blocks that are not final, and whether each is confirmed.
     queue: VecDeque<(Header, bool)>,
+    /// How many blocks it had confirmed before they got in. Only those are protected.
+    kept_promises: u64,
 }
 
 impl Gateway {
@@ -53,7 +55,10 @@ impl Gateway {
         net.idle(3000);
         net.step(&net.commitments_due());
         match net.try_step(&[entry(net.candidate(self.queue[at].0.clone()))]) {
-            Ok(applied) => net.state = applied.state,
+            Ok(applied) => {
+                net.state = applied.state;
+                self.kept_promises += u64::from(self.queue[at].1);
+            }
             Err(Rejection::Refused(Refusal::WrongRules)) => {
                 let dropped = self.queue.split_off(at);
                 assert!(
@@ -74,10 +79,10 @@ fn approve_all(net: &mut Net) {
     }
 }
 
-/// Gives how many blocks became final.
-fn play(seed: u64) -> u64 {
+/// Gives how many blocks became final, and how many were confirmed before they got in.
+fn play(seed: u64) -> [u64; 2] {
     let mut net = Net::new(7, 1);
-    let mut gateway = Gateway { heard: info(&net), queue: VecDeque::new() };
+    let mut gateway = Gateway { heard: info(&net), queue: VecDeque::new(), kept_promises: 0 };
     for step in 0..40_u64 {
         let dice = Digest::of("dice", &(seed, step)).number();
         let (count, has_pending) = (dice / 16 % 9, net.state.pending().next().is_some());
@@ -110,16 +115,21 @@ fn play(seed: u64) -> u64 {
     while gateway.deliver(&mut net) {
         approve_all(&mut net);
     }
-    info(&net).finalized.number
+    [info(&net).finalized.number, gateway.kept_promises]
+}
+
+fn expect_over(floor: u64, seeds: Range<u64>) {
+    let sums = seeds.map(play).fold([0; 2], |sums, it| [sums[0] + it[0], sums[1] + it[1]]);
+    assert!(sums.iter().all(|&it| it > floor), "{sums:?} are final and confirmed");
 }
 
 #[test]
 fn no_mix_of_orders_drops_a_confirmed_block() {
-    assert!((0..4).map(play).sum::<u64>() > 100);
+    expect_over(100, 0..4);
 }
 
 #[test]
 #[ignore = "slow"]
 fn nor_does_any_of_many_more() {
-    assert!((4..60).map(play).sum::<u64>() > 1500);
+    expect_over(1500, 4..60);
 }
