@@ -68,6 +68,7 @@ class History:
     def find_blocks(self):
         self.headers, self.recipes, self.sent, self.saved, self.final = {}, {}, {}, {}, {}
         self.statuses, self.proofs, self.reads, self.infos, self.tips = [], [], [], [], []
+        self.quick = []  # Answers with a quick proof. Their `block` is the one that was asked for.
         for e in self.http + self.of["cli"]:
             got = e["got"] if isinstance(e["got"], dict) else {}
             if "recipe" not in e and (match := READ.fullmatch(e.get("path", "").split("?")[0])):
@@ -80,6 +81,11 @@ class History:
                 self.sent[got["id"]] = min(e["t0"], self.sent.get(got["id"], math.inf))
             if "seal" in got:
                 self.proofs.append(e)
+            if "signers" in got:
+                self.quick.append({"block": e["path"].split("/")[3], **e} if "path" in e else e)
+            if "stage" in got and got.get("proof"):
+                proofs = self.quick if "signers" in got["proof"] else self.proofs
+                proofs.append({**e, "got": got["proof"], "block": got["id"], "number": None})
             if "schedule" in got:
                 self.infos.append(e)
         note = lambda table, block, t: table.__setitem__(block, min(t, table.get(block, math.inf)))
@@ -94,6 +100,9 @@ class History:
             if e["got"]["ruling"]["kind"] == "final":
                 note(self.final, e["got"]["ruling"]["block"], e["t"])
         self.find_restated()
+        for e in self.quick:
+            if self.headers.setdefault(e["block"], e["got"]["header"]) == e["got"]["header"]:
+                note(self.final, e["block"], e["t"])
         for e in self.infos:
             if e["got"]["final"]["id"] in self.headers:
                 note(self.final, e["got"]["final"]["id"], e["t"])
@@ -109,6 +118,24 @@ class History:
         self.by_number = {(self.headers[block]["chain"], self.headers[block]["number"]): block for block in self.final}
         for e in self.reads:
             e["block"] = e["block"] or self.by_number.get((e["of"], e["number"]))
+        self.find_witnesses()
+
+    def find_witnesses(self):
+        """When each server first called each block final. Under `None`, when the relay chain was first seen to have ruled so."""
+        self.called_final = collections.defaultdict(dict)
+        said = [(e, e["got"]["ruling"]["block"], True) for e in self.proofs if e["got"]["ruling"]["kind"] == "final"]
+        said += [(e, it["id"], bool((it.get("timeline") or {}).get("ended_ms"))) for e, it in self.statuses if it["stage"] == "final"]
+        said += [(e, e["got"]["final"]["id"], False) for e in self.infos]
+        said += [(e, e["block"], False) for e in self.quick if e["at"][0] == "g"]
+        for e, newest, is_ruled in sorted(said, key=lambda it: it[0]["t"]):
+            for witness in [e["at"]] + [None] * (is_ruled or e["at"][0] == "v"):
+                block, times = newest, self.called_final[witness]
+                while block in self.headers and block not in times:
+                    times[block], block = e["t"], self.headers[block]["parent"]
+
+    def owed(self, block, at):
+        """From when this server must call the block final. Until the ruling, a quick proof binds only whoever has told of it."""
+        return min(self.called_final[witness].get(block, math.inf) for witness in (None, at) if witness != "cli")
 
     def find_restated(self):
         """Another number of validators gives a queued block a new id. Only its chunks and its parent's id may differ."""
@@ -210,8 +237,7 @@ def history(h):
 VERIFIED = {}
 
 
-@rule
-def proofs(h):
+def verify_all(h, answers):
     with tempfile.NamedTemporaryFile("w") as genesis:
         print(h.genesis, file=genesis, flush=True)
 
@@ -219,13 +245,42 @@ def proofs(h):
             done = subprocess.run([LATTICE, "verify", "--genesis", genesis.name, "-"], input=text, capture_output=True, text=True)
             VERIFIED[text] = done.stdout if done.returncode == 0 else ""
 
-        finals = [e for e in h.proofs if e["got"]["ruling"]["kind"] == "final"]
-        at_once(verify, {json.dumps(e["got"]) for e in finals} - VERIFIED.keys(), 4)
+        at_once(verify, {json.dumps(e["got"]) for e in answers} - VERIFIED.keys(), 4)
+
+
+@rule
+def proofs(h):
+    finals = [e for e in h.proofs if e["got"]["ruling"]["kind"] == "final"]
+    verify_all(h, finals)
     for e in finals:
         header, block = e["got"]["header"], e["got"]["ruling"]["block"]
         asked_for = (e["of"], e["number"]) == (header["chain"], header["number"]) if e["number"] else block in (e["block"], h.newest(e["block"]))
         if block not in VERIFIED[json.dumps(e["got"])] or not asked_for:
             yield f"{show(e)} does not verify, or is another block's"
+
+
+@rule
+def quick(h):
+    """A quick proof verifies, and the relay chain then rules its block final, and nothing else."""
+    verify_all(h, h.quick)
+    ruled = h.called_final[None]
+    last = {}  # For each chain, when it was last seen with which ruled tip.
+    for e in h.infos:
+        if e["at"][0] == "v" and "hint=true" not in e["path"] and e["t0"] > last.get(e["got"]["name"], (-1,))[0]:
+            last[e["got"]["name"]] = e["t0"], e["got"]["final"]["number"]
+    for e in h.quick:
+        block, header = VERIFIED[json.dumps(e["got"])].strip(), e["got"]["header"]
+        seen, tip = last.get(header["chain"], (0, 0))
+        if not block or h.newest(e["block"]) != h.newest(block):
+            yield f"{show(e)} does not verify, or is another block's"
+        elif h.by_number.get((header["chain"], header["number"]), block) != block:
+            yield f"{show(e)} proves a block that has a final rival"
+        elif block not in ruled and tip < header["number"] and h.longest_calm(e["t"], seen) >= 60:
+            yield f"{show(e)} proves a block that is not ruled final a minute later"
+    proven = {e["block"] for e in h.quick}
+    for e in h.proofs:
+        if (ruling := e["got"]["ruling"])["block"] in proven and ruling["kind"] not in ("final", "upheld"):
+            yield f"{show(e)} calls a block with a quick proof {ruling['kind']}"
 
 
 def step_of(header):
@@ -387,7 +442,7 @@ def fresh(h):
     best = collections.defaultdict(list)
     for e in sorted((e for e in h.infos if e["at"] != "cli"), key=lambda e: e["t"]):
         name, number = e["got"]["name"], e["got"]["final"]["number"]
-        if (missed := h.final.get(h.by_number.get((name, number + 1)), math.inf)) < known_by(e):
+        if (missed := h.owed(h.by_number.get((name, number + 1)), e["at"])) < known_by(e):
             yield f"stale: {show(e)} gives the tip #{number}, {e['t0'] - missed:.1f} s after the next was final"
         earlier = best[e["at"], name]
         at = bisect.bisect(earlier, (e["t0"],))
@@ -402,7 +457,8 @@ def vouched(h):
     for e in h.reads:
         got = e["got"] or {}
         block = h.by_number.get((got["name"], got["final"]["number"] + 1)) if "schedule" in got else e["block"] if got.get("code") == "not-final" else None
-        if "hint=true" not in e.get("path", "") and h.final.get(block, math.inf) < e["t0"]:
+        since = h.owed(block, e["at"]) if "schedule" in got else h.final.get(block, math.inf)
+        if "hint=true" not in e.get("path", "") and since < e["t0"]:
             yield f"{show(e)} misses a block, {e['t0'] - h.final[block]:.3f} s after it was final"
 
 
@@ -415,7 +471,8 @@ def certain(h):
             block = h.by_number.get((got["name"], got["final"]["number"] + 1))
         else:
             block = e["block"] if got.get("code") == "not-final" or got.get("stage") in ("received", "backed", *SAVED[:-1]) else None
-        if "hint=true" not in e["path"] and h.final.get(block, math.inf) < e["t0"]:
+        is_at_least = "schedule" in got or got.get("stage") in SAVED
+        if "hint=true" not in e["path"] and (h.owed(block, e["at"]) if is_at_least else h.final.get(block, math.inf)) < e["t0"]:
             yield f"{show(e)} misses a block, {e['t0'] - h.final[block]:.3f} s after it was final"
 
 
@@ -750,9 +807,14 @@ def heights(h):
     yield from (f"{show(e)} gives the height {e['got']['height']}" for e in statuses(h) if e["got"]["height"] > top + 100_000)
 
 
-def judge(record, only=None):
-    h = History(record)
-    found = {name: list(dict.fromkeys(check(h))) for name, check in RULES.items() if only in (None, name)}
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]
+
+
+def judge(record, only=None, read=History, checks=RULES):
+    h = read(record)
+    found = {name: list(dict.fromkeys(check(h))) for name, check in checks.items() if only in (None, name)}
     return {name: lines for name, lines in found.items() if lines}, h
 
 
