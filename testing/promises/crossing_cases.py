@@ -1,0 +1,34 @@
+"""Short cases for what the acts of crossed_acts.py have found. cases.py runs them."""
+
+from acts import each
+from kept_mail_cases import change_validators
+from net import LATTICE, Net, Server, rules
+from postman import until
+from registry import case
+from revivers import revive
+
+
+def settled_answer(net: Net, server: Server, path: str) -> dict:
+    return until(path, lambda: (it := net.ask(server, path))["status"] not in (0, 429, 503) and it)
+
+
+@case("landing", open_bug=2640)
+def revived_after_a_change(net: Net) -> bool:
+    """The epoch before a revived one still runs, and has the bundles and proofs of its last day (P108, P293)."""
+    net.n = 4
+    net.found(pace_ms=40)
+    net.register("a")
+    gateway, recipes = net.gateway("a"), [rules.recipe(net.rng, 1000) for _ in range(3)]
+    blocks = [net.ask(gateway, "/v1/chains/a/blocks?wait=final", rules.bundle(it))["got"]["id"] for it in recipes]
+    new = list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    paths = [f"/v1/blocks/{blocks[0]}{part}" for part in ("", "/proof", "/bundle")] + ["/v1/chains/a/final/1"]
+    assert all(settled_answer(net, new[0], path)["status"] == 200 for path in paths)
+
+    each(Server.kill, new)
+    for server in new:
+        server.command = [LATTICE, "validator", "--config", str(server.home / "config.toml")]
+    revive(net, new)
+    each(Server.start, new), each(Server.whole, new)
+    answers = [settled_answer(net, server, path) for server in (new[0], gateway) for path in paths]
+    print([(it["at"], it["status"], (it["got"] or {}).get("code")) for it in answers])
+    return all(it["status"] == 200 for it in answers)
