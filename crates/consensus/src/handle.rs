@@ -80,6 +80,7 @@ pub struct Shared {
     pub started_at_genesis: AtomicBool,
     /// What it has halted on (R22).
     pub halted_on: watch::Sender<Option<FinalityCertificate>>,
+    pub settled: watch::Sender<Option<Arc<State>>>,
     pub counters: Counters,
 }
 
@@ -142,6 +143,7 @@ impl Shared {
             leads_slowly: AtomicBool::new(false),
             started_at_genesis: AtomicBool::new(false),
             halted_on: watch::Sender::new(None),
+            settled: watch::Sender::new(None),
             counters,
         }
     }
@@ -232,6 +234,12 @@ impl Consensus {
 
     pub fn halted_on(&self) -> watch::Receiver<Option<FinalityCertificate>> {
         self.shared.halted_on.subscribe()
+    }
+
+    /// The newest state that nothing can replace (R5). It may skip heights, and is never behind the
+    /// [updates](crate::Update) unless this validator has halted. A restart goes back to a final one.
+    pub fn settled(&self) -> watch::Receiver<Option<Arc<State>>> {
+        self.shared.settled.subscribe()
     }
 
     /// Says that the validator has durably stored all it needs up to `height`.

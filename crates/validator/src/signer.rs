@@ -214,9 +214,9 @@ impl Signer {
         self.tickets.private_lot(block)
     }
 
-    /// R5: `finalized` is the newest height that this validator has seen finalized.
-    pub fn share(&self, height: u64, finalized: u64) -> Option<BeaconShare> {
-        BeaconShare::new(&self.validator_set, &self.keys, height).filter(|_| height <= finalized)
+    /// R5: `settled` is the newest height that this validator has seen settled.
+    pub fn share(&self, height: u64, settled: u64) -> Option<BeaconShare> {
+        BeaconShare::new(&self.validator_set, &self.keys, height).filter(|_| height <= settled)
     }
 }
 

@@ -3,6 +3,9 @@
 //! A validator on an old disk cannot know whether it has voted to finalize a view, and may be
 //! needed to skip it. So that vote waits until any quorum can show that the view is over. In its
 //! place goes an *intent*, which binds nobody, and collectors add up a quorum of those.
+//!
+//! R5: that sum also *settles* the view's notarized block. An honest validator sends an intent only once
+//! its vote to finalize is on its disk, so too few are left to skip the view.
 
 use super::tally::Tally;
 use crate::{handle::Shared, schedule::Schedule, wire::EngineMessage};
@@ -43,6 +46,11 @@ impl Intents {
     /// Votes to finalize may leave up to this view.
     pub fn over(&self) -> u64 {
         self.over
+    }
+
+    /// The newest view that has a sum. [`Self::over`] is no substitute: a skipped view is over too.
+    pub fn summed(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |newest| newest.0)
     }
 
     /// A quorum has a certificate of `view` or a later one on disk.
@@ -150,5 +158,7 @@ fn only_a_quorum_of_genuine_intents_ends_the_wait() {
         assert_eq!(peer.over(), 0);
         peer.check(6, VIEW, signers, signature);
         assert_eq!((intents.over(), peer.over()), (VIEW, VIEW));
+        peer.note_over(VIEW + 1);
+        assert_eq!((intents.summed(), peer.summed()), (VIEW, VIEW));
     });
 }

@@ -16,7 +16,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use lattice_net::Runtime;
-use lattice_protocol::{EngineDigest, decode, encode, format::VOTE_RECORD};
+use lattice_protocol::{Digest, EngineDigest, decode, encode, format::VOTE_RECORD};
 use lattice_store::Register;
 use std::collections::BTreeMap;
 
@@ -150,6 +150,11 @@ impl VoteRecord {
     pub fn has_certificate(&self, about: About) -> bool {
         self.views.get(&about.view).is_some_and(|view| view.certificates.contains_key(&about.kind))
             || (about.kind == Kind::Nullify && self.skipped.contains_key(&about.view))
+    }
+
+    /// The block that was notarized in this view, if it holds that certificate.
+    pub fn notarized(&self, view: u64) -> Option<Digest> {
+        About::read(self.views.get(&view)?.certificates.get(&Kind::Notarize)?)?.payload
     }
 
     /// The newest of each kind are among them.

@@ -85,6 +85,7 @@ impl<E: Runtime> Importer<E> {
     }
 
     pub(super) fn on_new_tip(&mut self) {
+        self.settle_tip();
         let (now_ms, tip) = (self.ctx.now_ms, &self.tree.tip);
         let view = if self.final_block == tip.digest { self.final_view } else { tip.view() };
         self.applied_view = self.applied_view.max(view);

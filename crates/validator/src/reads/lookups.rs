@@ -227,9 +227,9 @@ impl Lookup {
         self.witnesses += 1;
         // Any key can sign a header, and where the validators are a multiple of three, the liars
         // alone are as many as the honest holders of a saved block. Only its terms tell them apart.
-        let origin = Origin::of(&ctx.state, &record.header);
+        let origin = Origin::of(&ctx.finalized, &record.header);
         let is_believed = origin > Origin::Stranger || self.witnesses > ctx.thresholds().faulty();
-        let is_better = |best: &BlockRecord| Origin::of(&ctx.state, &best.header) <= origin;
+        let is_better = |best: &BlockRecord| Origin::of(&ctx.finalized, &best.header) <= origin;
         if let Some(count) = headers_in(&record) {
             if self.best.as_ref().and_then(headers_in).is_none_or(|best| count < best) {
                 self.best = Some(*record);

@@ -35,7 +35,7 @@ impl RecordServer {
         query: Query,
     ) {
         // "Nothing" would say that the proof has expired, when this validator is merely behind.
-        if query.place().is_some_and(|(series, number)| series.tip(&ctx.state) < number) {
+        if query.place().is_some_and(|(series, number)| series.tip(&ctx.finalized) < number) {
             return;
         }
         let is_paid = ctx.peers.spend(from, Budget::Lookups, LEAST_PRICE_US, ctx.now);

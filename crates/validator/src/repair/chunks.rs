@@ -89,7 +89,7 @@ struct Gap {
 }
 
 pub(super) fn is_unjudged(ctx: &Context, block: &BlockId) -> bool {
-    ctx.state.unjudged().any(|it| it.id == *block)
+    ctx.finalized.unjudged().any(|it| it.id == *block)
 }
 
 /// Beyond what its try has paid.
@@ -191,7 +191,7 @@ impl Repair {
             self.has_overflowed = true;
             return ctx.meters.dropped("repair_full");
         }
-        let record = Record { block: block.id, tick: ctx.state.tick(), is_ruled: true };
+        let record = Record { block: block.id, tick: ctx.finalized.tick(), is_ruled: true };
         let is_new = !self.gaps.contains_key(&block.id);
         if let Some(gap) = self.note(ctx, record, None)
             && is_new
@@ -234,7 +234,7 @@ impl Repair {
             && let Some(page) = self.ledger.next_page(ctx)
         {
             self.opening = Some(page);
-            ctx.job(RepairJob::OpenPage(ctx.state.clone(), page));
+            ctx.job(RepairJob::OpenPage(ctx.finalized.clone(), page));
         }
     }
 
@@ -343,7 +343,7 @@ impl Repair {
                 self.gaps.remove(&block);
             } else if self.budget.take(ctx.now, ctx.policy.repair_block_ms, BURST_MS) {
                 // This run may have signed for a chunk that was then damaged.
-                let is_old = gap.page.is_some() || ctx.state.has_lapsed(gap.tick);
+                let is_old = gap.page.is_some() || ctx.finalized.has_lapsed(gap.tick);
                 gap.has_lapsed = self.start.has_lapsed() && is_old;
                 (gap.restoring, restoring) = (true, restoring + 1);
                 ctx.job(RepairJob::Recall(block, gap.tick));
@@ -355,17 +355,17 @@ impl Repair {
 
     /// Notes what is owed without a record, and forgets what the floor has passed.
     fn follow_the_floor(&mut self, ctx: &Context) {
-        let floor = ctx.state.floor().tick;
+        let floor = ctx.finalized.floor().tick;
         if self.floor.replace(floor) != Some(floor) {
-            for block in ctx.state.unjudged() {
-                self.gaps.entry(block.id).and_modify(|gap| gap.tick = ctx.state.tick());
+            for block in ctx.finalized.unjudged() {
+                self.gaps.entry(block.id).and_modify(|gap| gap.tick = ctx.finalized.tick());
                 self.on_included(ctx, block);
             }
             self.gaps.retain(|_, gap| gap.tick >= floor);
         }
         if self.gaps.len() < MOST_GAPS && std::mem::take(&mut self.has_overflowed) {
-            self.overflow_tick = ctx.state.tick();
-            ctx.state.unjudged().for_each(|block| self.on_included(ctx, block));
+            self.overflow_tick = ctx.finalized.tick();
+            ctx.finalized.unjudged().for_each(|block| self.on_included(ctx, block));
         }
     }
 

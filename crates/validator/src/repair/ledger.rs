@@ -65,7 +65,7 @@ impl Ledger {
 
     /// Whether the newest have been read, even if some old ones are still sought.
     pub fn is_current(&self, ctx: &Context) -> bool {
-        self.read >= Some(ctx.state.records().end())
+        self.read >= Some(ctx.finalized.records().end())
     }
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
@@ -78,7 +78,7 @@ impl Ledger {
             self.read = None;
             self.lacking.clear();
         }
-        let (floor, losses) = (ctx.state.floor().tick, ctx.disk.pages.losses());
+        let (floor, losses) = (ctx.finalized.floor().tick, ctx.disk.pages.losses());
         self.holes.retain(|_, (link, _)| link.tick >= floor);
         while self.lacking.first_entry().is_some_and(|lack| lack.get().tick < floor) {
             self.lacking.pop_first();
@@ -86,8 +86,10 @@ impl Ledger {
         // A damaged page is found again as a hole, and so fetched while peers still have it.
         let is_damaged = std::mem::replace(&mut self.losses, losses) != losses;
         if is_damaged || !self.is_current(ctx) {
-            let start =
-                Start::Newest { page: ctx.state.records().clone(), is_first: self.read.is_none() };
+            let start = Start::Newest {
+                page: ctx.finalized.records().clone(),
+                is_first: self.read.is_none(),
+            };
             let end = self.read.filter(|_| !is_damaged).unwrap_or(0);
             self.review(ctx, start, end);
         } else {
@@ -98,15 +100,15 @@ impl Ledger {
 
     fn review(&mut self, ctx: &mut Context, start: Start, end: u64) {
         self.reading += 1;
-        let state = ctx.state.clone();
+        let state = ctx.finalized.clone();
         ctx.job(RepairJob::Review(Review { state, start, end }));
     }
 
     fn release(&mut self, ctx: &mut Context) {
-        let floor = Some(ctx.state.floor().tick);
-        if ctx.synced() && self.has_read(ctx.state.records().end()) && self.released < floor {
+        let floor = Some(ctx.finalized.floor().tick);
+        if ctx.synced() && self.has_read(ctx.finalized.records().end()) && self.released < floor {
             self.released = floor;
-            ctx.job(RepairJob::Release(ctx.state.clone()));
+            ctx.job(RepairJob::Release(ctx.finalized.clone()));
         }
     }
 

@@ -82,7 +82,7 @@ impl Recovery {
         block: BlockId,
         record: Option<Box<BlockRecord>>,
     ) {
-        let pending = || ctx.state.pending_block(&block).cloned().map(Known::pending);
+        let pending = || ctx.finalized.pending_block(&block).cloned().map(Known::pending);
         if let Some(known) = pending().or(record.map(|record| record.known(None))) {
             return self.on_known(ctx, reads, block, known);
         }

@@ -59,7 +59,7 @@ impl Collector {
     fn add(&mut self, ctx: &Context, from: ValidatorIndex, vote: &AttestationVote) {
         let AttestationVote { attestation, signature } = vote;
         if !self.tallies.contains_key(attestation) {
-            if ctx.state.is_spent(&ctx.validator_set, attestation) {
+            if ctx.finalized.is_spent(&ctx.validator_set, attestation) {
                 return;
             }
             let opened = self.opened.entry(from).or_default();
@@ -128,10 +128,10 @@ impl Collector {
 
     /// What a liar has begun for a far-off tick stays, and takes only that liar's room.
     pub fn forget_spent(&mut self, ctx: &Context) {
-        if std::mem::replace(&mut self.tick, ctx.state.tick()) == ctx.state.tick() {
+        if std::mem::replace(&mut self.tick, ctx.finalized.tick()) == ctx.finalized.tick() {
             return;
         }
-        let is_spent = |it: &Attestation, _: &mut _| ctx.state.is_spent(&ctx.validator_set, it);
+        let is_spent = |it: &Attestation, _: &mut _| ctx.finalized.is_spent(&ctx.validator_set, it);
         for (_, tally) in self.tallies.extract_if(.., is_spent) {
             self.opened.entry(tally.opener).and_modify(|opened| *opened -= 1);
         }

@@ -35,13 +35,13 @@ pub struct HeldVotes {
 impl HeldVotes {
     /// Call it only while the records so far have been struck out of the unrecorded blocks.
     pub fn advance(&mut self, ctx: &mut Context) {
-        let (tick, chunks) = (ctx.state.tick(), &ctx.disk.chunks);
+        let (tick, chunks) = (ctx.finalized.tick(), &ctx.disk.chunks);
         if !ctx.synced() || self.is_signing || std::mem::replace(&mut self.tick, tick) == tick {
             return;
         }
         let due = chunks.unrecorded_blocks().into_iter().filter(|(saved, block)| {
             is_due(block, tick, tick.saturating_sub(*saved))
-                && ctx.state.pending_block(block).is_none()
+                && ctx.finalized.pending_block(block).is_none()
         });
         let due = Vec::from_iter(due.map(|(_, block)| block).take(MOST_VOTES));
         if !due.is_empty() {

@@ -41,11 +41,11 @@ impl Timer {
     /// Each send goes to the collectors of the last one and to some more, so validators who began at
     /// different times still meet at an honest one.
     fn send(&mut self, ctx: &mut Context, topic: &str, all: impl Iterator<Item = Attestation>) {
-        if !ctx.synced() || ctx.now < self.next.0 || ctx.state.height() < self.next.1 {
+        if !ctx.synced() || ctx.now < self.next.0 || ctx.finalized.height() < self.next.1 {
             return;
         }
         self.sends += 1;
-        self.next = (ctx.now + ctx.policy.resend_ms, ctx.state.height() + 1);
+        self.next = (ctx.now + ctx.policy.resend_ms, ctx.finalized.height() + 1);
         let votes = all.map(|attestation| ctx.signer.attest(attestation)).collect();
         ctx.send(collectors(ctx, &(topic, self.value), self.sends), &Message::Attest(votes));
     }
@@ -70,7 +70,7 @@ pub struct Timers {
 impl Timers {
     pub fn advance(&mut self, ctx: &mut Context) {
         let (params, tick, from_ms) =
-            (ctx.validator_set.params(), ctx.state.tick(), ctx.state.clock_ms());
+            (ctx.validator_set.params(), ctx.finalized.tick(), ctx.finalized.clock_ms());
         let (tick_ms, grain_ms) = (params.tick_ms(), params.clock_step_ms().div_ceil(GRAINS));
         let stood_ms = self.tick.follow(ctx, tick);
         if stood_ms >= tick_ms {

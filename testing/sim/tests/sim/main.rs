@@ -40,6 +40,7 @@ mod retention;
 mod scripted;
 mod search;
 mod seeds;
+mod settling;
 mod shortages;
 mod stalls;
 mod suspension;

@@ -101,6 +101,8 @@ pub struct Bridge<R> {
     held: VecDeque<(u64, Held)>,
     router: Router,
     intents: Intents,
+    /// The newest view whose block the importer was told to be settled.
+    settled: u64,
     sightings: Sightings,
     handshake: Option<Handshake>,
     /// When the last one ended.
@@ -142,6 +144,7 @@ impl<R: CryptoRng> Bridge<R> {
             reach: 0,
             router: Router::new(shared.clone()),
             intents: Intents::new(shared.clone()),
+            settled: 0,
             sightings: Sightings::new(size),
             budgets: Budgets::new(size, (40_000 / size as u64).max(60)),
             blocks: BanList::new(size),
@@ -252,6 +255,7 @@ impl<R: CryptoRng> Bridge<R> {
         self.carry_on_survey(now_ms);
         self.offer_again(now_ms);
         self.release();
+        self.tell_settled();
         let idle_ms = if self.handshake.is_some() || self.survey.is_some() {
             HANDSHAKE_TICK_MS
         } else {

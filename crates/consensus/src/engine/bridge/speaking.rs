@@ -132,6 +132,17 @@ impl<R: CryptoRng> Bridge<R> {
         self.effects.push(Effect::Stretch { percent: percent as u32 });
     }
 
+    /// The sum and the notarization can come in either order.
+    pub(super) fn tell_settled(&mut self) {
+        let view = self.intents.summed();
+        if view > self.settled
+            && let Some(block) = self.record.notarized(view)
+        {
+            self.settled = view;
+            self.effects.push(Effect::Tell(News::Settled(block)));
+        }
+    }
+
     pub(super) fn tell_finalization(&mut self, about: About, certificate: &Bytes) {
         if let About { view, kind: Kind::Finalize, payload: Some(block) } = about {
             let finalization = wire::finalization(certificate);

@@ -44,16 +44,16 @@ fn short_name(block: &BlockId) -> u64 {
 impl Repair {
     /// It answers only once it signs for `tick` no more, and knows which of its chunks have records.
     pub fn on_ask_unrecorded(&mut self, ctx: &mut Context, from: ValidatorIndex, tick: u64) {
-        if !(ctx.synced() && ctx.state.has_lapsed(tick) && self.ledger.has_listed_all(ctx)) {
+        if !(ctx.synced() && ctx.finalized.has_lapsed(tick) && self.ledger.has_listed_all(ctx)) {
             return;
         }
         if !ctx.peers.spend(from, Budget::Repair, LIST_PRICE_US, ctx.now) {
             return ctx.meters.dropped("peer_over_budget");
         }
-        let height = ctx.state.height();
+        let height = ctx.finalized.height();
         if self.own_list.0 != height {
             let all = ctx.disk.chunks.unrecorded_blocks().into_iter().map(|(_, block)| block);
-            let loose = all.filter(|block| ctx.state.pending_block(block).is_none());
+            let loose = all.filter(|block| ctx.finalized.pending_block(block).is_none());
             self.own_list = (height, loose.take(MOST_LISTED + 1).collect());
         }
         // A part of it would deny the rest.
@@ -91,18 +91,18 @@ impl Repair {
             ctx.send(to, &Message::AskUnrecorded { tick });
         }
         let heard =
-            1 + answers.values().filter(|(height, _)| ctx.state.height() >= *height).count();
+            1 + answers.values().filter(|(height, _)| ctx.finalized.height() >= *height).count();
         let is_settled = |block: &mut BlockId| {
             let deniers = heard.saturating_sub(named[&short_name(block)] as usize);
             includes_a_holder(ctx.thresholds(), deniers)
                 || ctx.disk.chunks.lasts(block, tick)
-                || ctx.state.pending_block(block).is_some()
+                || ctx.finalized.pending_block(block).is_some()
                 || self.given_up.get(block).is_some_and(|given_up| given_up.0 >= tick)
         };
         for (height, blocks) in answers.values_mut() {
             std::iter::from_fn(|| blocks.pop_if(is_settled)).take(SETTLED_AT_ONCE).for_each(drop);
             // What the peer has left out is pending or has a record at its height.
-            settled += usize::from(blocks.is_empty() && ctx.state.height() >= *height);
+            settled += usize::from(blocks.is_empty() && ctx.finalized.height() >= *height);
             for &block in blocks.iter().rev().take(TRIED_AT_ONCE) {
                 if !is_settled(&mut { block }) {
                     self.gaps_seen += 1;
@@ -119,7 +119,7 @@ impl Repair {
                 }
             }
         }
-        if settled >= ctx.thresholds().quorum() || tick < ctx.state.floor().tick {
+        if settled >= ctx.thresholds().quorum() || tick < ctx.finalized.floor().tick {
             self.lists = None;
             // A chunk that has just been written joins this validator's own list when its job reports.
             let is_written = |block: &_| ctx.disk.chunks.lasts(block, tick);

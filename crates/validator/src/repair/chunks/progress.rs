@@ -27,7 +27,7 @@ pub(super) enum Start {
 
 impl Start {
     pub fn over(ctx: &Context) -> Self {
-        Self::Over { tick: ctx.state.tick(), end: ctx.state.records().end() }
+        Self::Over { tick: ctx.finalized.tick(), end: ctx.finalized.records().end() }
     }
 
     pub fn has_lapsed(&self) -> bool {
@@ -138,15 +138,16 @@ impl Repair {
             Start::Unasked => self.start = Start::Asked((ctx.ask_height)()),
             // A holder signs for at most the tick after that of its state.
             Start::Asked(answer) if ctx.has_reached(answer) => {
-                self.start = match ctx.state.chains().next() {
-                    Some(_) => {
-                        Start::Voted { tick: ctx.state.tick() + 1, end: ctx.state.records().end() }
-                    }
+                self.start = match ctx.finalized.chains().next() {
+                    Some(_) => Start::Voted {
+                        tick: ctx.finalized.tick() + 1,
+                        end: ctx.finalized.records().end(),
+                    },
                     // And only for a chain of that state, and chains are never removed.
                     None => Start::over(ctx),
                 };
             }
-            Start::Voted { tick, .. } if ctx.state.has_lapsed(*tick) => {
+            Start::Voted { tick, .. } if ctx.finalized.has_lapsed(*tick) => {
                 self.lists = Some(Lists::new(*tick));
                 self.start = Start::over(ctx);
             }

@@ -154,6 +154,7 @@ fn restored_after_s(me: ValidatorIndex, is_overloaded: bool) -> Option<u64> {
     let before = h.ctx.state.clone();
     let chain = before.chains().next().unwrap().name.clone();
     h.include(&h.block(&chain, 1000));
+    h.facts().finalized = before.clone();
     let after = std::mem::replace(&mut h.facts().state, before);
     let mut duties = crate::duties::Duties::new(h.ctx, 0);
     duties.on_consensus(after, lattice_consensus::Mode::Voting);

@@ -71,7 +71,10 @@ impl Asking {
     ) {
         // Liars may have kept every block since genesis. The job verifies the proof that this goes by.
         let is_owed = record.is_final()
-            && record.proof.as_ref().is_some_and(|proof| !is_below_the_floor(proof, &ctx.state));
+            && record
+                .proof
+                .as_ref()
+                .is_some_and(|proof| !is_below_the_floor(proof, &ctx.finalized));
         if is_owed
             && self.wants(ctx, from, &record.header.body.id())
             && self.taking.begin(ctx, from, MOST_TAKING)

@@ -24,7 +24,7 @@ impl Share {
     pub fn new(ctx: &Context, round: u8) -> Self {
         let size = ctx.thresholds().size() as u64;
         let rows =
-            ctx.state.chains().map(|chain| (chain.name.clone(), chain.finalized.number / size));
+            ctx.finalized.chains().map(|chain| (chain.name.clone(), chain.finalized.number / size));
         Self { round, rows: rows.collect() }
     }
 

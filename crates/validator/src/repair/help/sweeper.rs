@@ -57,7 +57,7 @@ pub struct Sweeper {
 
 impl Sweeper {
     pub fn on_ask(&mut self, ctx: &Context, from: ValidatorIndex) {
-        if !ctx.state.is_disabled(from) && self.is_within_ration(ctx, from) {
+        if !ctx.finalized.is_disabled(from) && self.is_within_ration(ctx, from) {
             self.askers.insert(from, ctx.now + 3 * ASK_EVERY_MS);
         }
     }
