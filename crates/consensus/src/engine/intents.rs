@@ -2,7 +2,7 @@
 //!
 //! A validator on an old disk cannot know whether it has voted to finalize a view, and may be
 //! needed to skip it. So that vote waits until any quorum can show that the view is over. In its
-//! place goes an *intent*, which binds nobody, and collectors add up a quorum of those.
+//! place goes an *intent*, and collectors add up a quorum of those.
 //!
 //! R5: that sum also *settles* the view's notarized block. An honest validator sends an intent only once
 //! its vote to finalize is on its disk, so too few are left to skip the view.
