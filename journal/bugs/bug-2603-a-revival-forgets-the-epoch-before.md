@@ -13,3 +13,5 @@
 | **Validators pass the reads on** | The genesis says where and until when. While it is silent, reads that it might answer get 503, and blocks go on |
 
 A client that wants a denial asks a third of the validators, so for such a client each asks only a few of the earlier ones.
+
+The stopped epoch may also not have copied what never expires: idle chains' proofs and mailboxes, and untaken messages. The first fix forgot that. They are now sought there too, which `revived_before_its_copies` shows for the first two.

@@ -1,6 +1,6 @@
 # Bug 2640: a revival forgets the epoch before the one that it revives
 
-**Open.** The case `revived_after_a_change` shows it.
+**Fixed,** as [bug 2603](bug-2603-a-revival-forgets-the-epoch-before.md), which is the same. The case `revived_after_a_change` showed it.
 
 1. Four validators make three blocks final.
 2. The validators change. The new ones give those blocks' statuses, proofs and bundles, which they fetch from the old ones.

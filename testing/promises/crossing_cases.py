@@ -12,7 +12,7 @@ def settled_answer(net: Net, server: Server, path: str) -> dict:
     return until(path, lambda: (it := net.ask(server, path))["status"] not in (0, 429, 503) and it)
 
 
-@case("landing", open_bug=2640)
+@case("landing")
 def revived_after_a_change(net: Net) -> bool:
     """The epoch before a revived one still runs, and has the bundles and proofs of its last day (P108, P293)."""
     net.n = 4

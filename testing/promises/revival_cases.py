@@ -8,10 +8,10 @@ import time
 
 from acts import each
 from halt_cases import all_halt, back_up, restore
-from kept_mail_cases import change_validators
+from kept_mail_cases import begin, change_validators, has_inherited_a_proof, mailboxes, outlast
 from mail_cases import is_sound
 from net import LATTICE, Net, Server, at_once
-from postman import until
+from postman import Chain, sending, until
 from registry import case
 from revivers import Team, contents, meeting, migrate, must_migrate, revive
 
@@ -294,3 +294,23 @@ def forty_of_a_hundred(net: Net) -> bool:
     each(Server.start, net.v)
     teams[0].moves_within(90)
     return have_kept_all(net, teams, net.v, 2)
+
+
+@case("long")
+def revived_before_its_copies(net: Net) -> bool:
+    """An epoch stops before it has copied an idle chain's proof and mailbox from the one before."""
+    begin(net, retention_s=30)
+    bank, _ = Chain(net, "bank", ""), Chain(net, "shop", "")
+    outlast(net, bank.make(sending([("shop", b"payment")])))
+    bank.gateway.wipe()
+    [kept] = mailboxes(net.v[0])
+    new = list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    for server in new:
+        server.kill()
+        shutil.rmtree(server.data / "mailboxes", ignore_errors=True)
+        (server.data / "inherited.json").unlink(missing_ok=True)
+    revive(net, new)
+    each(Server.start, new)
+    until("the mailbox is inherited", lambda: all(mailboxes(it) == [kept] for it in new), 30)
+    until("so is the tip's proof", lambda: all(map(has_inherited_a_proof, new)), 30)
+    return is_sound(net)

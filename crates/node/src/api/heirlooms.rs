@@ -208,6 +208,10 @@ async fn gather(
             true => asking.copy_of_tip(name, number).await,
             false => asking.final_block(name, number).await,
         };
+        let proof = match (proof, api.predecessor.forebear()) {
+            (Err(_), Some(forebear)) => forebear.polling().final_block(name, number).await,
+            (proof, _) => proof,
+        };
         match proof {
             Ok(proof) => drop(kept.lock().tips.insert(name.clone(), own.linked(proof))),
             Err(no) => denied.extend(no.code().is_some_and(is_absent).then(|| name.clone())),

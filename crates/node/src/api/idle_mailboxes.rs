@@ -278,7 +278,11 @@ impl Keeper {
             Some(old) => Self::of_last_epoch(old, root, tip).await,
             None if tip.is_inherited => {
                 let absent = Code::NoRecord.because("it is from a revived epoch");
-                Self::in_bundle(root, if_there(api.predecessor.bundle(tip.id, absent).await)).await
+                let bundle = if_there(api.predecessor.bundle(tip.id, absent).await);
+                match (Self::in_bundle(root, bundle).await?, api.predecessor.forebear()) {
+                    (None, Some(forebear)) => if_there(forebear.idle_mailbox(root).await),
+                    (mailbox, _) => Ok(mailbox),
+                }
             }
             None => {
                 let bundle = api

@@ -217,13 +217,18 @@ impl Predecessor {
         Ok(())
     }
 
+    /// The epoch before a revived one, while it serves. That one may have stopped before it had copied all.
+    pub fn forebear(&self) -> Option<&Client> {
+        let serving = self.forebear.as_ref().filter(|it| (self.state)().time_ms() <= it.1);
+        serving.map(|(client, _)| client)
+    }
+
     /// The earlier epoch that this request must ask, if any.
     fn source(&self) -> Option<Client> {
-        let forebear = self.forebear.as_ref().filter(|it| (self.state)().time_ms() <= it.1);
-        match (Reach::now(), forebear) {
-            (Reach::Thorough | Reach::Glance, Some((forebear, _))) => Some(forebear.clone()),
+        match (Reach::now(), self.forebear()) {
+            (Reach::Thorough | Reach::Glance, Some(forebear)) => Some(forebear.clone()),
             // No client knows of it. One that seeks a denial asks a third of us, so each asks few.
-            (Reach::Alone, Some((forebear, _))) => Some(forebear.hasty()),
+            (Reach::Alone, Some(forebear)) => Some(forebear.hasty()),
             (Reach::Alone | Reach::Copy, _) => None,
             (Reach::Thorough | Reach::Glance, _) => {
                 self.client.clone().filter(|_| !self.has_retired())

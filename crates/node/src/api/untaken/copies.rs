@@ -43,7 +43,7 @@ impl Keeper {
             return Ok(());
         }
         // It stays until a quorum here has its copies, so it is asked also when it is overdue.
-        if let Some(old) = &self.old {
+        if let Some(old) = self.old.as_ref().or(api.predecessor.forebear()) {
             if copy_from(old, name, filling).await.has_a_whole_copy() {
                 return Ok(());
             } else if !api.predecessor.has_retired() {
