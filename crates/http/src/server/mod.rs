@@ -15,6 +15,7 @@ mod permits;
 mod public;
 mod rate;
 mod routes;
+mod rulings;
 mod serve;
 mod tls;
 mod unparsed;

@@ -6,6 +6,7 @@ use super::{
     events, history,
     letters::{self, Wanted},
     rate::Meter,
+    rulings::Subject,
     send,
 };
 use crate::{
@@ -89,6 +90,10 @@ pub trait Reads: Send + Sync + 'static {
     /// now. False if there is no such copy, so that reading again would bring nothing newer.
     async fn refresh(&self) -> Result<bool, Problem> {
         Ok(false)
+    }
+    /// Whether it has such a copy.
+    fn has_state(&self) -> bool {
+        false
     }
     /// The chain's blocks as they reach stages other than final. It may miss some.
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
@@ -329,7 +334,7 @@ async fn proof(
     (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
     meter: Option<Extension<Meter>>,
 ) -> Result<Json<Proof>, Problem> {
-    let ruling = site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait)).await?;
+    let ruling = site.ruling(Subject::Block(id), (wait.time(), hint)).await?;
     site.anchored(only_final(ruling)?, (since, anchoring), meter).await
 }
 
@@ -343,9 +348,7 @@ async fn ruling(
     Query(hint): Query<Hint>,
     Query(since): Query<Since>,
 ) -> Result<Json<Proof>, Problem> {
-    site.denying((wait.time(), hint), |wait| site.reads.ruling(id, wait))
-        .await
-        .map(|proof| since.trim(proof))
+    site.ruling(Subject::Block(id), (wait.time(), hint)).await.map(|proof| since.trim(proof))
 }
 
 /// A chain's tips, backers and terms.
@@ -396,8 +399,7 @@ async fn final_block(
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
-    let proof =
-        site.denying((wait.time(), hint), |wait| site.reads.final_block(&name, number, wait));
+    let proof = site.ruling(Subject::Number(&name, number), (wait.time(), hint));
     site.anchored(proof.await?, (since, anchoring), meter).await
 }
 
