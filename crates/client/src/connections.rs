@@ -4,11 +4,14 @@
 //! reading.
 
 use crate::{
-    Carrier, Error, IDLE_CONNECTIONS, IDLE_TIME,
+    Carrier, Error,
     authorities::{self, BadAuthorities, CA_FILE},
+    carrier,
     resolver::Resolver,
+    sockets::Connector,
 };
 use futures::{FutureExt, TryFutureExt, future};
+use hyper_rustls::HttpsConnector;
 use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use reqwest::{ClientBuilder, Url};
@@ -34,29 +37,26 @@ fn roots_for(apis: &[String]) -> impl Fn() -> Result<Arc<RootCertStore>, BadAuth
     move || if has_tls { authorities::newest() } else { Ok(none.clone()) }
 }
 
-fn believing(roots: Arc<RootCertStore>) -> ClientBuilder {
-    let tls = ClientConfig::builder_with_provider(default_provider().into())
+fn tls(roots: Arc<RootCertStore>) -> ClientConfig {
+    ClientConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the provider has them")
         .with_root_certificates(roots)
-        .with_no_client_auth();
+        .with_no_client_auth()
+}
+
+fn believing(roots: Arc<RootCertStore>) -> ClientBuilder {
     reqwest::Client::builder()
-        .tls_backend_preconfigured(tls)
+        .tls_backend_preconfigured(tls(roots))
         .no_proxy()
         .dns_resolver(Resolver)
         .redirect(reqwest::redirect::Policy::none())
         .tcp_nodelay(true)
-        .pool_max_idle_per_host(IDLE_CONNECTIONS)
-        .pool_idle_timeout(IDLE_TIME)
-}
-
-fn build(settings: ClientBuilder) -> reqwest::Client {
-    settings.build().expect("these settings need nothing more from the machine")
 }
 
 /// It believes no certificate.
 pub(crate) fn http() -> reqwest::Client {
-    build(believing(RootCertStore::empty().into()))
+    believing(RootCertStore::empty().into()).build().expect("it needs nothing from the machine")
 }
 
 pub(crate) fn pool(validator_set: &ValidatorSet) -> Carrier {
@@ -70,17 +70,18 @@ pub(crate) fn pool_for(apis: &[String]) -> Carrier {
         Ok(roots) => {
             let mut kept = kept.lock();
             kept.take_if(|(old, _)| !Arc::ptr_eq(old, &roots));
-            let (_, pool) = kept.get_or_insert_with(|| (roots.clone(), build(believing(roots))));
-            pool.execute(request).map_err(explain).boxed()
+            let new = || carrier(HttpsConnector::from((Connector, tls(roots.clone()))));
+            let (_, pool): &(_, Carrier) = kept.get_or_insert_with(|| (roots.clone(), new()));
+            let server = request.url().clone();
+            pool(request).map_err(move |error| explain(&server, error)).boxed()
         }
         Err(bad) => future::err(Error::Unreachable(bad.to_string())).boxed(),
     })
 }
 
 /// Only people can mend a certificate, so they must hear of it even while the caller keeps trying.
-fn explain(error: reqwest::Error) -> Error {
-    let server = error.url().map(|url| url.origin().ascii_serialization()).unwrap_or_default();
-    let why = match error.into() {
+fn explain(server: &Url, error: Error) -> Error {
+    let why = match error {
         Error::Unreachable(why) if why.starts_with("invalid peer certificate") => why,
         other => return other,
     };
@@ -89,7 +90,7 @@ fn explain(error: reqwest::Error) -> Error {
     let mut warned = WARNED.lock();
     if warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
         *warned = Some(Instant::now());
-        tracing::warn!("cannot call {server}: {why}");
+        tracing::warn!("cannot call {}: {why}", server.origin().ascii_serialization());
     }
     Error::Unreachable(why)
 }

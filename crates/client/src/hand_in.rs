@@ -90,8 +90,18 @@ impl Client {
                 }
             }
             let step = async |name: &str, body: Bytes| {
-                let request = self.hand_in_step(to, name, &team, &signed, &pass);
-                self.upload(to, request.header(RUN_NONCE_HEADER, nonce.to_string()), body).await
+                let request = || self.hand_in_step(to, name, &team, &signed, &pass);
+                let send = || {
+                    self.upload(
+                        to,
+                        request().header(RUN_NONCE_HEADER, nonce.to_string()),
+                        body.clone(),
+                    )
+                };
+                match send().await {
+                    Err(error) if error.is_cut() => send().await,
+                    answer => answer,
+                }
             };
             if bundle.len() <= config.unasked_bytes {
                 let response = self.unless_silent(step("send", bundle)).await??;

@@ -22,6 +22,7 @@ mod mail;
 mod memory;
 pub mod past;
 mod peers;
+mod pool;
 mod proven;
 mod quorum_query;
 mod reads;
@@ -32,6 +33,7 @@ mod revival;
 mod rules;
 mod search;
 mod sizes;
+mod sockets;
 mod stages;
 mod status;
 mod survey;
@@ -55,6 +57,7 @@ pub use lattice_producer::{
 pub use lines::{has_body, is_body};
 pub use mail::{Cursor, Preparation, Prepared, Shelf};
 pub use memory::Memory;
+pub use pool::carrier;
 pub use proven::ProvenChain;
 pub use remote::{Error, printable};
 pub use rules::{Ran, RunError, Runner};
@@ -69,8 +72,8 @@ use tokio::{sync::Semaphore, time::Instant};
 
 /// Idle connections kept to each validator, and for how long. Servers keep them for longer. There
 /// are only as many as were in use at once, and with less room each burst would use up ports.
-pub const IDLE_CONNECTIONS: usize = 64;
-pub const IDLE_TIME: Duration = Duration::from_secs(15);
+const IDLE_CONNECTIONS: usize = 64;
+const IDLE_TIME: Duration = Duration::from_secs(15);
 
 /// A pool of connections. It sends a request, within the request's own time limit.
 pub type Carrier = Arc<

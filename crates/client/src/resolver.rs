@@ -6,6 +6,7 @@
 //! a choice, one that answers is found here and put first.
 
 use futures::future::select_ok;
+use hyper::Uri;
 use lattice_names::{Address, Reach, race};
 use parking_lot::Mutex;
 use reqwest::{
@@ -94,6 +95,18 @@ pub fn spelled_ip(address: &str) -> Option<IpAddr> {
 pub struct Resolver;
 
 impl Resolver {
+    /// Where to call this URL, the best first.
+    pub async fn addresses(url: &Uri) -> io::Result<Vec<SocketAddr>> {
+        let host = url.host().ok_or(io::ErrorKind::InvalidInput)?;
+        let port =
+            url.port_u16().unwrap_or(if url.scheme_str() == Some("https") { 443 } else { 80 });
+        if let Ok(address) = format!("{host}:{port}").parse() {
+            return Ok(vec![address]);
+        }
+        let all = Host::named(host, Address::new).best_first().await?;
+        Ok(all.into_iter().map(|it| SocketAddr::new(it.ip(), port)).collect())
+    }
+
     /// Notes a URL that will be called, since a resolver is not told a request's port.
     pub fn expect(url: &Url) {
         if let Some(name) = url.domain() {

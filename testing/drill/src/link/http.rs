@@ -1,23 +1,16 @@
 //! A producer's HTTP connections, behind its link if it has one.
-//!
-//! `reqwest` does not lend out its sockets. So its requests are handed to the connection pool of
-//! `hyper` on which it is built, and that pool takes sockets of ours.
 
 use super::{Link, Shaped, direct::Direct};
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::future::BoxFuture;
 use hyper::{
     Uri,
     header::{CONNECTION, HeaderValue},
 };
 use hyper_util::{
-    client::legacy::{
-        self,
-        connect::{Connect, Connected, Connection},
-    },
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    client::legacy::connect::{Connect, Connected, Connection},
+    rt::TokioIo,
 };
-use lattice_client::{Carrier, Error, IDLE_CONNECTIONS, IDLE_TIME};
-use reqwest::{Body, Request, Response};
+use lattice_client::Carrier;
 use std::{
     io,
     sync::{
@@ -25,16 +18,12 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     task::{Context, Poll},
-    time::Duration,
 };
 use tokio::{
     net::TcpStream,
     sync::{Semaphore, SemaphorePermit},
-    time::{Instant, sleep, timeout_at},
+    time::sleep,
 };
-
-/// Stands in for a request that has no time limit.
-const NO_LIMIT: Duration = Duration::from_secs(86_400);
 
 /// All producers of a host share one process, and so one limit on open files. Hundreds of them in
 /// trouble would use it up, and the drill could no longer watch. So a quarter is kept from them.
@@ -86,35 +75,14 @@ pub(super) fn carrier(
     connector: impl Connect + Clone + Send + Sync + 'static,
     files: &'static Files,
 ) -> Carrier {
-    let pool = legacy::Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_max_idle_per_host(IDLE_CONNECTIONS)
-        .pool_idle_timeout(IDLE_TIME)
-        .build(connector);
-    Arc::new(move |request| send(pool.clone(), files, request).boxed())
-}
-
-async fn send(
-    pool: legacy::Client<impl Connect + Clone + Send + Sync + 'static, Body>,
-    files: &Files,
-    mut request: Request,
-) -> Result<Response, Error> {
-    if files.free.available_permits() < files.total / 4 {
-        request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        files.rationed.fetch_add(1, Ordering::Relaxed);
-    }
-    let failed = |cause: &dyn std::fmt::Debug| Error::Unreachable(format!("{cause:?}"));
-    // As in `reqwest`, the time limit covers the answer's body too.
-    let deadline = Instant::now() + request.timeout().copied().unwrap_or(NO_LIMIT);
-    let answer = timeout_at(deadline, pool.request(request.try_into()?)).await;
-    let answer = answer.map_err(|late| failed(&late))?.map_err(|cause| failed(&cause))?;
-    let (head, body) = answer.into_parts();
-    let pieces = Response::from(hyper::Response::new(Body::wrap(body))).bytes_stream();
-    let pieces = stream::try_unfold(pieces, move |mut pieces| async move {
-        let piece = timeout_at(deadline, pieces.next()).await?.transpose()?;
-        anyhow::Ok(piece.map(|piece| (piece, pieces)))
-    });
-    Ok(hyper::Response::from_parts(head, Body::wrap_stream(pieces)).into())
+    let pool = lattice_client::carrier(connector);
+    Arc::new(move |mut request| {
+        if files.free.available_permits() < files.total / 4 {
+            request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            files.rationed.fetch_add(1, Ordering::Relaxed);
+        }
+        pool(request)
+    })
 }
 
 impl tower_service::Service<Uri> for Link {
