@@ -29,9 +29,15 @@ def large_packets_vanish(net: Net) -> bool:
 
 
 @case("long")
-def lossy_uploads(net: Net, before: tuple[str, ...] = ()) -> bool:
+def lossy_uploads(net: Net, lacks_bbr: bool = False) -> bool:
     """100 ms from its validators, a gateway whose system prefers Reno loses 0.5% of its packets, or $LOSS."""
-    mile, loss = Mile(net, 0.05, before), float(os.environ.get("LOSS", 0.005))
+    mile, loss = Mile(net, 0.05, lacks_bbr), float(os.environ.get("LOSS", 0.005))
     mile.drops = lambda *_: mile.dice.random() < loss
     print(waits := [mile.wait_s(5 * MIB) for _ in range(5)])
     return max(waits[1:]) < 6
+
+
+@case("long")
+def lossy_uploads_without_bbr(net: Net) -> bool:
+    """The same where the gateway is refused BBR, as it is on most systems unless it runs as root."""
+    return lossy_uploads(net, lacks_bbr=True)

@@ -6,6 +6,7 @@
 use crate::{
     Client, Code, Error, blocking, is_saved,
     remote::{MAX_LINE_BYTES, carry, parse, read},
+    stripes,
     warm::Ahead,
     wire::{ASK_BYTES, HEARTBEAT, HandInStep, SIGNED_HEADER},
 };
@@ -79,41 +80,34 @@ impl Client {
         let attempt = async {
             if let Some(Ahead { block, mut answer, .. }) = ahead {
                 // `block` lives until the outcome, or the connection would cool during the check.
-                let line = format!("{team} {signed} {pass}\n");
-                let _ = block.try_send([line.into(), bundle.clone()]);
-                // If that request breaks unanswered, the block goes the usual way.
-                if let Some(Ok(response @ Ok(_))) = self.unless_silent(answer.join_next()).await? {
-                    is_warm = true;
-                    return self
-                        .outcome(self.judge(to, response).await?, &mut signature, heard)
-                        .await;
-                }
-            }
-            let step = async |name: &str, body: Bytes| {
-                let request = || self.hand_in_step(to, name, &team, &signed, &pass);
-                let send = || {
-                    self.upload(
-                        to,
-                        request().header(RUN_NONCE_HEADER, nonce.to_string()),
-                        body.clone(),
-                    )
+                let warm = async {
+                    let line = format!("{team} {signed} {pass}\n");
+                    let _ = block.try_send([line.into(), bundle.clone()]);
+                    // If that request breaks unanswered, the block goes the usual way.
+                    let Some(Ok(response @ Ok(_))) = self.unless_silent(answer.join_next()).await?
+                    else {
+                        return Ok(None);
+                    };
+                    self.outcome(self.judge(to, response).await?, &mut signature, &heard)
+                        .await
+                        .map(Some)
                 };
-                match send().await {
-                    Err(error) if error.is_cut() => send().await,
-                    answer => answer,
+                let saved = tokio::select! {
+                    biased;
+                    () = stripes::begin_to_pay(bundle.len()) => Ok(None),
+                    saved = warm => saved,
+                };
+                if let Some(saved) = saved.transpose() {
+                    is_warm = true;
+                    return saved;
                 }
-            };
-            if bundle.len() <= config.unasked_bytes {
-                let response = self.unless_silent(step("send", bundle)).await??;
-                return self.outcome(response, &mut signature, heard).await;
             }
-            self.unless_silent(step("ask", bundle.slice(..ASK_BYTES))).await??;
-            let response = tokio::select! {
-                biased;
-                response = step("send", bundle) => response?,
-                Err(silence) = self.take_pulse(to, &heard) => return Err(silence),
+            let request = |step: &str| {
+                let request = self.hand_in_step(to, step, &team, &signed, &pass);
+                request.header(RUN_NONCE_HEADER, nonce.to_string())
             };
-            self.outcome(response, &mut signature, heard).await
+            let response = self.send_cold(to, (request, nonce), &bundle, &heard).await?;
+            self.outcome(response, &mut signature, &heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
         let outcome = match timeout(config.transfer_time, attempt).await.unwrap_or_else(late) {
@@ -130,6 +124,41 @@ impl Client {
             Err(_) => self.with_warm(chain, |warm| warm.failed(to, config.warm_rest_time)),
         }
         outcome
+    }
+
+    /// Sends the bundle by the steps whose requests `request` makes, until the answer begins.
+    async fn send_cold(
+        &self,
+        to: ValidatorIndex,
+        (request, nonce): (impl Fn(&str) -> RequestBuilder, Digest),
+        bundle: &Bytes,
+        heard: impl Fn(),
+    ) -> Result<Response, Error> {
+        let step = async |name: &str, body: Bytes| match self
+            .upload(to, request(name), body.clone())
+            .await
+        {
+            Err(error) if error.is_cut() => self.upload(to, request(name), body).await,
+            answer => answer,
+        };
+        if bundle.len() <= self.0.config.unasked_bytes {
+            return self.unless_silent(step("send", bundle.clone())).await?;
+        }
+        self.unless_silent(step("ask", bundle.slice(..ASK_BYTES))).await??;
+        let send = async {
+            // Starting again costs less than going on over one connection.
+            tokio::select! {
+                biased;
+                () = stripes::begin_to_pay(bundle.len()) => {}
+                response = step("send", bundle.clone()) => return response,
+            }
+            self.upload_striped(to, (request("send&striped=true"), nonce), bundle).await
+        };
+        tokio::select! {
+            biased;
+            response = send => response,
+            Err(silence) = self.take_pulse(to, heard) => Err(silence),
+        }
     }
 
     /// Asks whether the backer would take the block now.

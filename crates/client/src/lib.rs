@@ -36,6 +36,7 @@ mod sizes;
 mod sockets;
 mod stages;
 mod status;
+mod stripes;
 mod survey;
 mod twins;
 mod vouchers;

@@ -7,6 +7,7 @@ use crate::{
     Client, Error, Shared,
     quorum_query::Care,
     remote::{MAX_LINE_BYTES, carry, read},
+    sockets,
     wire::{AHEAD_TIME, DIRECT},
 };
 use bytes::Bytes;
@@ -117,7 +118,8 @@ impl Warm {
 impl Client {
     /// Notes that the chain makes bundles of this size, and keeps its connections warm if that pays.
     pub(crate) fn keep_warm(&self, chain: &ChainName, bundle_bytes: usize) {
-        if !self.0.config.is_worth_warming(bundle_bytes, self.round_trip()) {
+        // Loss would close the window that padding opens.
+        if !self.0.config.is_worth_warming(bundle_bytes, self.round_trip()) || sockets::is_lossy() {
             return;
         }
         self.with_warm(chain, |warm| {

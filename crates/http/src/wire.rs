@@ -29,6 +29,16 @@ pub const ASK_BYTES: usize = 12 << 10;
 /// The most backers that one hand-in may name.
 pub const MAX_TEAM: usize = 10;
 
+/// A striped hand-in deals its bundle's pieces out to so many requests, in turn.
+pub const STRIPES: usize = 16;
+pub const STRIPE_PIECE_BYTES: usize = 16 << 10;
+
+/// The pieces of the stripe with this index.
+pub fn stripe_of(bundle: &bytes::Bytes, index: usize) -> Vec<bytes::Bytes> {
+    let pieces = bundle.chunks(STRIPE_PIECE_BYTES).skip(index).step_by(STRIPES);
+    pieces.map(|piece| bundle.slice_ref(piece)).collect()
+}
+
 /// How often a backer that is at work says so. It is how a producer tells busy from frozen.
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 

@@ -2,9 +2,11 @@
 //! [`watchdog`] ends those that their path no longer carries. `journal/decisions/network/first-mile.md`
 //! has the figures.
 
+mod loss;
 mod system;
 mod watchdog;
 
+pub(crate) use loss::{is_lossy, until_lossy};
 pub(crate) use watchdog::is_cut;
 
 use crate::resolver::Resolver;

@@ -16,6 +16,7 @@ pub(super) struct Sending {
     pub timeouts: u8,
     /// Segments that were ever sent again.
     pub repeated: u32,
+    pub round_trip: Duration,
 }
 
 /// Returns whether the socket has BBR. The system may lack it, or keep it for root.
@@ -49,6 +50,7 @@ pub(super) fn sending(stream: &TcpStream) -> Sending {
         in_flight: info.tcpi_unacked,
         timeouts: info.tcpi_retransmits,
         repeated: info.tcpi_total_retrans,
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
     }
 }
 

@@ -5,13 +5,16 @@
 //! queue too, so one is raced against the old. A validator can stage all this, so it never
 //! affects another address.
 
-use super::system::{Sending, sending};
+use super::{
+    loss::Losses,
+    system::{Sending, sending},
+};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
     sync::{
-        Arc, Once, Weak,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -39,8 +42,6 @@ const LOOKS_UNDER_WAY: u32 = 20;
 const LATELY: Duration = Duration::from_secs(1);
 /// What fits into any tunnel that carries IPv6, and then into any path.
 const SEGMENT_BYTES: [u32; 2] = [1200, 536];
-/// A connection that has repeated so many segments has paid seconds for lacking BBR.
-const LOSSY: u32 = 10;
 
 pub(crate) fn is_cut(why: &str) -> bool {
     [FORGOTTEN, TOO_LARGE].contains(&why)
@@ -130,16 +131,15 @@ impl Path {
     }
 
     async fn stall(&self, watched: &Watched) -> &'static str {
+        let mut losses = (!watched.has_bbr).then(|| Losses::new(sending(&watched.stream)));
         loop {
             watched.has_written.notified().await;
             let was_alive = watched.heard.lock().elapsed() < LATELY;
             let mut sound_looks = 0;
             loop {
                 sleep(LOOK_GAP).await;
-                let Sending { in_flight, timeouts, repeated } = sending(&watched.stream);
-                if repeated >= LOSSY && !watched.has_bbr {
-                    advise_bbr();
-                }
+                let now @ Sending { in_flight, timeouts, .. } = sending(&watched.stream);
+                losses.iter_mut().for_each(|it| it.note(now));
                 sound_looks += u32::from(in_flight > 2 && timeouts == 0);
                 let enough =
                     if sound_looks < LOOKS_UNDER_WAY { TIMEOUTS } else { TIMEOUTS_UNDER_WAY };
@@ -170,14 +170,4 @@ impl Path {
         sleep(round_trip * 2 + LOOK_GAP).await;
         timeouts() >= enough
     }
-}
-
-fn advise_bbr() {
-    static ADVISED: Once = Once::new();
-    ADVISED.call_once(|| {
-        tracing::warn!(
-            "the path to a validator loses packets, and this system gives no BBR, so large blocks will be slow. \
-             Run `sysctl net.ipv4.tcp_congestion_control=bbr` as root"
-        );
-    });
 }

@@ -53,6 +53,10 @@ pub struct Team {
     /// 12 KiB. The answer to `send` begins once the bundle has arrived.
     #[param(inline)]
     step: Option<Step>,
+    /// The body is only the first of the bundle's 16 stripes, and `/v1/hand-in/stripe` brings the
+    /// others. It needs `lattice-run-nonce`.
+    #[serde(default)]
+    striped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
@@ -122,7 +126,7 @@ fn team(api: &Api, list: &str) -> Result<Vec<ValidatorIndex>, Problem> {
         (status = 204, description = "To `step=ask`: it would take the block")))]
 pub async fn hand_in(
     State(api): State<Arc<Api>>,
-    Query(Team { backers, step }): Query<Team>,
+    Query(Team { backers, step, striped }): Query<Team>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
@@ -131,6 +135,15 @@ pub async fn hand_in(
     let pass = headers.get(PASS_HEADER).map_or(&[][..], |value| value.as_bytes());
     let is_proxied = headers.contains_key("x-forwarded-for");
     let nonce = nonce(&headers, RUN_NONCE_HEADER);
+    let body = match (striped, nonce) {
+        (false, _) => body,
+        (true, Some(nonce)) => {
+            api.stripes.clone().join(nonce, body, header.body.bundle_bytes as usize)
+        }
+        (true, None) => {
+            return Err(Code::BadRequest.because(format!("stripes need {RUN_NONCE_HEADER}")));
+        }
+    };
     let head = Head { header, backers: &backers, pass, step, is_proxied, nonce };
     answer(api, head, connection, body).await
 }

@@ -25,6 +25,7 @@ mod reads;
 mod records;
 mod restored;
 mod stage_proof;
+mod stripes;
 mod trials;
 mod untaken;
 mod waiting;
@@ -75,6 +76,7 @@ struct Api {
     trials: trials::Trials,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
+    stripes: Arc<stripes::Waiting>,
     /// Anyone may send a chain update or a candidate, so checking them gets one core at most.
     checking: places::Turns,
     /// The same for headers' signatures and for screening bundles. Each has a queue of its own, so
@@ -102,6 +104,7 @@ struct Api {
     paths(
         hand_in::hand_in,
         hand_in::ahead,
+        stripes::stripe,
         hand_in::admission,
         hand_in::candidate,
         hand_in::order,
@@ -166,6 +169,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         restored: restored::Restored::new(data.as_deref()),
         halt: Default::default(),
         hand_ins: Default::default(),
+        stripes: Default::default(),
         checking: Default::default(),
         header_checks: Default::default(),
         screening: Default::default(),
@@ -203,6 +207,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
         .route("/v1/hand-in/ahead", post(hand_in::ahead))
+        .route("/v1/hand-in/stripe", post(stripes::stripe))
         .route("/v1/admission", get(hand_in::admission))
         .route("/v1/candidates", post(hand_in::candidate))
         .route("/v1/orders", post(hand_in::order))

@@ -1,0 +1,58 @@
+//! Sending a bundle over many connections. Without BBR, one that loses 0.5% of its packets over 100 ms
+//! carries only 250 kB a second, however wide its link.
+
+use crate::{
+    Client, Error,
+    remote::{carry, read},
+    sockets,
+    wire::{STRIPES, stripe_of},
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::try_join_all, stream};
+use lattice_protocol::{Digest, ValidatorIndex};
+use reqwest::{Body, Method, RequestBuilder, Response, header::CONTENT_LENGTH};
+use std::{convert::Infallible, future::pending};
+use tokio::task::JoinSet;
+
+/// A smaller bundle gains less than the new connections cost.
+const LEAST_BYTES: usize = 256 << 10;
+
+/// Ends once stripes pay for such a bundle.
+pub(crate) async fn begin_to_pay(bundle_bytes: usize) {
+    if bundle_bytes < LEAST_BYTES { pending().await } else { sockets::until_lossy().await }
+}
+
+impl Client {
+    /// Sends the hand-in `request` with the first stripe, and the others beside it.
+    pub(crate) async fn upload_striped(
+        &self,
+        to: ValidatorIndex,
+        (request, nonce): (RequestBuilder, Digest),
+        bundle: &Bytes,
+    ) -> Result<Response, Error> {
+        let with_stripe = |request: RequestBuilder, index| {
+            let pieces = stripe_of(bundle, index);
+            let request =
+                request.header(CONTENT_LENGTH, pieces.iter().map(Bytes::len).sum::<usize>());
+            request
+                .body(Body::wrap_stream(stream::iter(pieces.into_iter().map(Ok::<_, Infallible>))))
+        };
+        let others = (1..STRIPES).map(|index| {
+            let path = format!("/v1/hand-in/stripe?nonce={nonce}&index={index}");
+            let request =
+                self.request(Method::POST, to, &path).timeout(self.0.config.transfer_time);
+            let (request, pool) = (with_stripe(request, index), self.0.uploads.clone());
+            async move { read(carry(&pool, request).await?.error_for_status()?, 0).await }
+        });
+        let mut others = JoinSet::from_iter([try_join_all(others).map(|all| all.map(drop))]);
+        let first = carry(&self.0.uploads, with_stripe(request, 0));
+        let answer = tokio::select! {
+            biased;
+            answer = first => self.judge(to, answer).await?,
+            Some(Ok(Err(error))) = others.join_next() => return Err(error),
+        };
+        // Their answers are on the way, and their connections serve the next bundle.
+        others.detach_all();
+        Ok(answer)
+    }
+}
