@@ -110,6 +110,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
         "get /v1/admission": [Probe("/v1/admission", "stale", 409, headers=rival)],
         "get /v1/change/barred": [Probe(f"/v1/change/barred?chain=bank&block={own}", "false")],
         "get /v1/change/estate/{key}": [Probe(f"/v1/change/estate/{STRANGER}", "no-record", 410)],
+        "get /v1/blocks/{id}/quick-proof": [Probe(f"/v1/blocks/{STRANGER}/quick-proof", "not-final", 404)],
         "get /v1/doctor/reaches/{index}": [Probe("/v1/doctor/reaches/1")],
         "get /v1/relay/headers": [Probe("/v1/relay/headers?from=1000000", "[]")],
         "get /v1/relay/{height}": [Probe("/v1/relay/1000000", "unknown-block", 404)],

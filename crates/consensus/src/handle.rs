@@ -71,6 +71,7 @@ pub struct Shared {
     pub archived: AtomicU64,
     pub certified_height: AtomicU64,
     pub certified: Mutex<Certified>,
+    pub accused: crate::accused::Accused,
     /// Blocks that are being written. No vote for one of them leaves.
     pub unsynced_blocks: Mutex<BTreeSet<Digest>>,
     pub lacks_a_quorum: AtomicBool,
@@ -136,6 +137,7 @@ impl Shared {
             archived,
             certified_height: AtomicU64::new(0),
             certified: Mutex::default(),
+            accused: Default::default(),
             unsynced_blocks: Mutex::default(),
             lacks_a_quorum: AtomicBool::new(false),
             is_starved: AtomicBool::new(false),

@@ -16,11 +16,12 @@ use std::{
 };
 
 /// The folders of the stores that only append, and that can write their records again.
-pub const STORES: [(&str, Format); 7] = [
+pub const STORES: [(&str, Format); 8] = [
     ("chunks", format::CHUNKS),
     ("archive", format::RULINGS),
     ("records", format::RECORDS),
     ("verdicts", format::VERDICTS),
+    ("quick-votes", format::QUICK_VOTES),
     ("log-blocks", format::RELAY_ARCHIVE),
     ("log-snapshots", format::SNAPSHOT),
     ("log-skipped", format::VOTE_RECORD),

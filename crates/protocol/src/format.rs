@@ -13,6 +13,9 @@ pub const GENESIS: Format = Format::new("genesis", 4).reading_from(2);
 pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
 /// Version 1 has a header without lines.
 pub const PROOF: Format = Format::new("proof", 2).reading_from(1);
+/// It shares its numbers with [`PROOF`], so that the version tells the kind.
+pub const QUICK_PROOF: Format = Format::new("quick proof", 3);
+pub const ANY_PROOF: Format = Format::new("proof", QUICK_PROOF.version).reading_from(PROOF.oldest);
 pub const KEY_FILE: Format = Format::new("key file", 1);
 /// Its cards.
 pub const CEREMONY: Format = Format::new("ceremony", 2);
@@ -28,6 +31,7 @@ pub const SNAPSHOT: Format = Format::new("snapshot", 3);
 pub const CHUNKS: Format = Format::new("store of chunks", 4);
 pub const RECORDS: Format = Format::new("store of records", 1);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
+pub const QUICK_VOTES: Format = Format::new("store of quick votes", 1);
 pub const UNTAKEN: Format = Format::new("file of untaken messages", 1);
 pub const RULINGS: Format = Format::new("archive of rulings", 4);
 

@@ -5,8 +5,8 @@
 
 use crate::{Pending, Rejection, State, draft::Draft, event::about};
 use lattice_protocol::{
-    ApprovalCertificate, Approvals, Assignment, BadSignature, Beacon, BlockId, Draw, Entry, Level,
-    Serial, ValidatorIndex, ValidatorSet,
+    ApprovalCertificate, Approvals, Assignment, BadSignature, Beacon, BlockId, Certified, Draw,
+    Entry, Level, Serial, ValidatorIndex, ValidatorSet,
 };
 
 const FORGED: BadSignature = BadSignature("approval certificate");
@@ -90,8 +90,42 @@ impl State {
     pub(crate) fn vet_certificate(
         &self,
         validator_set: &ValidatorSet,
-        ApprovalCertificate { approvals, assignments }: &ApprovalCertificate,
+        certificate: &ApprovalCertificate,
     ) -> Result<Draw, Rejection> {
+        self.vet_signers(validator_set, certificate)?.draw().ok_or(Rejection::Awaits("the beacon"))
+    }
+
+    /// R24: the pending block that this approves, although neither part need be on the relay chain.
+    pub fn check_certificate(
+        &self,
+        validator_set: &ValidatorSet,
+        certified: &Certified,
+    ) -> Result<BlockId, Rejection> {
+        let block = self.check_tickets(validator_set, certified)?;
+        certified.beacon.check(validator_set)?;
+        certified.certificate.approvals.check(validator_set, &block)?;
+        Ok(block)
+    }
+
+    /// The same without its two pairings.
+    pub fn check_tickets(
+        &self,
+        validator_set: &ValidatorSet,
+        Certified { beacon, certificate }: &Certified,
+    ) -> Result<BlockId, Rejection> {
+        let block = self.vet_signers(validator_set, certificate)?;
+        if beacon.height != block.height {
+            return Err(FORGED.into());
+        }
+        self.level(validator_set, &block.draw_by(*beacon), certificate).ok_or(FORGED)?;
+        Ok(block.id)
+    }
+
+    fn vet_signers(
+        &self,
+        validator_set: &ValidatorSet,
+        ApprovalCertificate { approvals, assignments }: &ApprovalCertificate,
+    ) -> Result<&Pending, Rejection> {
         let block = self.vet_approvals(validator_set, approvals)?;
         if block.certificate.is_some() {
             return Err(Rejection::Duplicate);
@@ -112,10 +146,11 @@ impl State {
         if carried.next().is_some() {
             return Err(Rejection::OutOfRange("the list of secrets"));
         }
-        block.draw().ok_or(Rejection::Awaits("the beacon"))
+        Ok(block)
     }
 
-    /// The highest tranche of a vetted certificate's signers, if all its secrets are genuine.
+    /// The highest tranche of a vetted certificate's signers, if all its secrets are genuine, and it has
+    /// just the approvals that this level needs.
     fn level(
         &self,
         validator_set: &ValidatorSet,
@@ -123,7 +158,8 @@ impl State {
         certificate: &ApprovalCertificate,
     ) -> Option<Level> {
         let mut carried = certificate.assignments.iter().peekable();
-        certificate.approvals.signers.iter().try_fold(0, |level: Level, signer| {
+        let signers = &certificate.approvals.signers;
+        let level = signers.iter().try_fold(0, |level: Level, signer| {
             Some(level.max(match carried.next_if(|one| one.validator == signer) {
                 Some(assignment) => self.tranche(validator_set, draw, assignment)?,
                 None => {
@@ -131,7 +167,8 @@ impl State {
                     known.tranche(validator_set, draw)
                 }
             }))
-        })
+        })?;
+        (signers.len() == validator_set.needs().at(level)).then_some(level)
     }
 
     /// The same certificate without the secrets that this state can derive.
@@ -196,9 +233,6 @@ impl Draft<'_> {
         let (validator_set, approvals) = (self.validator_set, &certificate.approvals);
         let draw = self.state.vet_certificate(validator_set, certificate)?;
         let level = self.state.level(validator_set, &draw, certificate).ok_or(FORGED)?;
-        if approvals.signers.len() != validator_set.needs().at(level) {
-            return Err(FORGED.into());
-        }
         approvals.check(validator_set, &draw.block)?;
         for assignment in &certificate.assignments {
             self.state.commitments.reveal(draw.seat.draw, assignment);

@@ -1,17 +1,18 @@
 //! R10: the one place that holds the validator's keys, apart from the engine.
 //!
-//! A verdict can be signed only with a [`Recorded`], and an availability vote only with a [`Held`].
-//! Neither exists before its record is synced.
+//! A verdict can be signed only with a [`Recorded`], an availability vote only with a [`Held`], and a
+//! quick vote only with a [`Locked`]. None exists before its record is synced.
 
 use crate::{
     Error,
-    disk::{chunks::Held, index::Index},
+    disk::{chunks::Held, index::Index, locks::Locked},
 };
 use bytes::Bytes;
 use lattice_protocol::{
     Approval, Assignment, Attestation, AttestationVote, AvailabilityVote, Backing, BeaconShare,
-    BlockId, Digest, Draw, Late, Level, Serial, Signature, Signed, SigningKey, TicketCommitment,
-    Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, Waiver, Word,
+    BlockId, Digest, Draw, Late, Level, QuickVote, Serial, Signature, Signed, SigningKey,
+    TicketCommitment, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet, Verdict, Votes, Waiver,
+    Word,
 };
 use lattice_relay::{Pending, State};
 use lattice_store::{Key, SegmentStore};
@@ -183,6 +184,11 @@ impl Signer {
     pub fn late(&self, serials: Vec<Serial>) -> Signed<Late> {
         let late = Late { validator: self.me, serials };
         Signed::new(&self.validator_set, &self.identity, late)
+    }
+
+    /// R24.
+    pub fn quick_vote(&self, locked: &Locked) -> QuickVote {
+        QuickVote::new(&self.validator_set, &self.keys, locked.block())
     }
 
     /// R3.

@@ -21,6 +21,7 @@ mod padded;
 mod places;
 mod predecessor;
 mod problems;
+mod quick_proof;
 mod reads;
 mod records;
 mod restored;
@@ -120,6 +121,7 @@ struct Api {
         chain_proof::voucher,
         arrived::arrived,
         stage_proof::stage_proof,
+        quick_proof::quick_proof,
         records::block_header,
         records::validators,
         records::disputes,
@@ -214,6 +216,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/chains", get(records::chains))
         .route("/v1/blocks/{id}/header", get(records::block_header))
         .route("/v1/blocks/{id}/stage", get(stage_proof::stage_proof))
+        .route("/v1/blocks/{id}/quick-proof", get(quick_proof::quick_proof))
         .route("/v1/chains/{name}/held", get(records::held))
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/chains/{name}/arrived", get(arrived::arrived))

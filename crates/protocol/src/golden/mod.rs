@@ -3,14 +3,14 @@
 mod edits;
 mod lines;
 mod networks;
+mod quick;
 mod retired;
 mod revivals;
 mod signed;
 
 use crate as protocol;
-use crate::{BlockId, Proof, ProofError, ValidatorSet, format};
+use crate::{AnyProof, BlockId, ProofError, UnreadableProof, ValidatorSet};
 use serde::Serialize;
-use serde_json::Value;
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 #[derive(Serialize)]
@@ -49,11 +49,10 @@ fn judge(
     oldest: Option<u32>,
 ) -> Result<BlockId, &'static str> {
     let network = network.ok_or("genesis")?;
-    format::PROOF.check_json(file.as_bytes()).map_err(|_| "version")?;
-    let is_exact = |it: &Proof| {
-        serde_json::from_str::<Value>(file).is_ok_and(|given| text(&given) == text(it))
-    };
-    let proof = serde_json::from_str(file).ok().filter(is_exact).ok_or("malformed")?;
+    let proof = AnyProof::from_json(file.as_bytes()).map_err(|error| match error {
+        UnreadableProof::Version(_) => "version",
+        UnreadableProof::Json(_) => "malformed",
+    })?;
     oldest.map_or_else(|| proof.verify(network), |it| proof.verify_from(network, it)).map_err(
         |error| match error {
             ProofError::OtherGenesis => "other-genesis",
@@ -80,8 +79,13 @@ impl Vectors {
         self.files.insert(format!("{name}.genesis.json"), file.into());
     }
 
-    fn proof(&mut self, name: &str, proof: &Proof) {
+    fn proof(&mut self, name: &str, proof: &impl Serialize) {
         self.files.insert(format!("{name}.proof.json"), text(proof));
+    }
+
+    fn file_cases(&mut self, name: &str) {
+        let cases = std::mem::take(&mut self.cases).join(",\n");
+        self.files.insert(name.into(), format!("[\n{cases}\n]\n"));
     }
 
     fn file(&self, proof: &str) -> String {
@@ -107,7 +111,7 @@ impl Vectors {
         self.trusting(name, on, &file, Some(epoch)).expect(name);
     }
 
-    fn forged(&mut self, name: &str, on: [&str; 2], forgery: &Proof, refusal: &str) {
+    fn forged(&mut self, name: &str, on: [&str; 2], forgery: &impl Serialize, refusal: &str) {
         assert_eq!(self.case(name, on, &text(forgery)), Err(refusal), "{name}");
     }
 
@@ -150,7 +154,9 @@ fn the_vectors_of_proofs_are_unchanged() {
     lines::add(&mut vectors);
     revivals::add(&mut vectors);
     edits::add(&mut vectors);
-    vectors.files.insert("cases.json".into(), format!("[\n{}\n]\n", vectors.cases.join(",\n")));
+    vectors.file_cases("cases.json");
+    quick::add(&mut vectors);
+    vectors.file_cases("quick-cases.json");
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/proofs");
     // `lattice_relay::golden` says when to turn this on.
     if std::env::var_os("LATTICE_REWRITE_GOLDEN").is_some() {

@@ -4,7 +4,8 @@
 //! their sum, and only if that fails does it look for the forgers.
 
 use super::assignments::{check_ms, levels, run_ms};
-use crate::{context::Context, jobs::Job};
+use crate::{context::Context, jobs::Job, wire::Message};
+use lattice_net::To;
 use lattice_policy::{
     collector::{Collector, Reason},
     one_run,
@@ -171,7 +172,12 @@ impl Collection {
                 let assignments = tickets.map(|(_, assignment)| assignment.clone()).collect();
                 ctx.meters.done("collected");
                 self.repeat_ms = ctx.now + ctx.policy.silence_ms;
-                ctx.submit(Entry::Certificate(ApprovalCertificate { approvals, assignments }));
+                let certificate = ApprovalCertificate { approvals, assignments };
+                ctx.send(
+                    To::Some(pending.backers.into()),
+                    &Message::ToBackers(certificate.clone()),
+                );
+                ctx.submit(Entry::Certificate(certificate));
             }
             // A signer has been forgotten meanwhile.
             (Ok(_), false) => {}

@@ -7,6 +7,7 @@ pub mod collecting;
 pub mod collection;
 pub mod draw;
 pub mod priority;
+pub mod quick;
 mod room;
 
 #[cfg(test)]
@@ -21,6 +22,7 @@ use collecting::Collecting;
 use collection::{Revealed, Summed};
 use draw::Beacons;
 use lattice_protocol::{Beacon, BlockId, Serial, Sifted, ValidatorIndex};
+use quick::Quick;
 use std::{collections::BTreeSet, mem::take};
 
 /// Nearly everything that is owed comes from an event. This is for repeats and broken connections.
@@ -30,6 +32,7 @@ const RECONCILE_MS: u64 = 1000;
 #[derive(Default)]
 pub struct Approver {
     pub checker: Checker,
+    pub quick: Quick,
     beacons: Beacons,
     assignments: Assignments,
     collecting: Collecting,
@@ -46,6 +49,7 @@ pub struct Approver {
 impl Approver {
     pub fn on_state(&mut self, ctx: &mut Context) {
         self.beacons.reconcile(ctx);
+        self.quick.on_state(ctx);
         self.reconcile_at = 0;
     }
 
@@ -78,10 +82,12 @@ impl Approver {
         }
         self.checker.settle(ctx);
         self.collecting.act(ctx);
+        self.quick.settle(ctx, &self.beacons, &self.checker);
     }
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
         self.beacons.reconcile(ctx);
+        self.quick.on_tick(ctx);
         self.checker.on_tick(ctx);
         if self.checker.is_behind(ctx) {
             let now = ctx.now;
@@ -137,6 +143,7 @@ impl Approver {
 
     fn on_drawn(&mut self, ctx: &Context, height: u64) {
         self.touched.extend(ctx.state.undrawn(height));
+        self.quick.on_drawn();
         self.has_new_beacon = true;
     }
 }

@@ -6,6 +6,7 @@ pub mod denials;
 pub mod held;
 pub mod index;
 pub mod intact;
+pub mod locks;
 pub mod pages;
 pub mod read_places;
 pub mod unrecorded;

@@ -30,6 +30,7 @@ impl Timekeeper {
         let split = BTreeSet::from_iter(split.map(|block| block.serial));
         let blocks = ctx.found_late.union(&split).filter_map(|&serial| state.pending_at(serial));
         let owed = blocks.filter(|block| state.may_lapse(block) && !block.late.contains(ctx.me));
+        let owed = owed.filter(|block| ctx.locks.allow_calling_late(block));
         let serials = Vec::from_iter(owed.map(|block| block.serial).take(MAX_LATE));
         // As with votes, a leader keeps only our newest statement.
         let has_news = serials.iter().any(|serial| !self.sent.contains(serial));

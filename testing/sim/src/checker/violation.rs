@@ -36,6 +36,8 @@ pub enum Violation {
     Lost(BlockId, ValidatorIndex, String),
     #[error("a change of validators went wrong: {0} (R14 to R17)")]
     BadChange(String),
+    #[error("the quick proof of {0:?} is wrong: {1} (R24)")]
+    BadQuickProof(BlockId, &'static str),
     #[error("a gateway broke its word: {0}")]
     BadGateway(String),
     #[error("honest validator {0} raised an alarm")]

@@ -7,17 +7,20 @@ use crate::{
     Truth,
     gateway::{Bodies, Gateway, Station, Watch},
     machine::Site,
+    shards::across,
 };
-use commonware_runtime::Clock;
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use futures::future::{Either, select};
 use lattice_client::wire::BlockStatus;
 use lattice_net::now_ms;
 use lattice_producer::{Post, PostId, Wishes};
-use lattice_protocol::BlockId;
+use lattice_protocol::{BlockId, Candidate, ValidatorIndex};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 const PAUSE: Duration = Duration::from_millis(250);
+const POLL: Duration = Duration::from_secs(30);
 
 /// The block that each post is owed as, until it is final.
 #[derive(Default)]
@@ -31,6 +34,12 @@ impl Watch for Owed {
         earlier.checker.pass_on(block, &site.checker, truth.id());
     }
 
+    fn certified(&self, Candidate { header, backings, .. }: &Candidate) {
+        if let Some((site, _)) = self.0.lock().get(&PostId::of(&header.body)) {
+            backings.iter().for_each(|it| poll_quick_proof(site, it.body.block, it.body.validator));
+        }
+    }
+
     fn told(&self, status: &BlockStatus) {
         if status.stage.is_end() {
             self.0.lock().remove(&PostId::of(&status.header));
@@ -38,7 +47,26 @@ impl Watch for Owed {
     }
 }
 
+/// What `GET /v1/blocks/{id}/quick-proof` does. As for a ruling, the way back is not counted.
+fn poll_quick_proof(site: &Arc<Site>, block: BlockId, backer: ValidatorIndex) {
+    let site = site.clone();
+    site.context.child("quick_proof").spawn(move |clock| async move {
+        // The certificate's way out, and the question's way in.
+        clock.sleep(site.round_trip()).await;
+        let Some(handle) = site.handle(backer) else { return };
+        let proof = pin!(across(handle.quick_proof(block)));
+        if let Either::Left((Some(proof), _)) = select(proof, pin!(clock.sleep(POLL))).await {
+            site.checker.proven(block, &proof);
+        }
+    });
+}
+
 impl Producer {
+    /// Waits at this backer for a block's quick proof, and gives it to the checker.
+    pub fn poll_quick_proof(&self, block: BlockId, backer: ValidatorIndex) {
+        poll_quick_proof(&self.site, block, backer);
+    }
+
     /// Each block is owed from when it is due, also while the core has no room for it.
     pub(super) async fn work_honestly(self) {
         let (bodies, owed) = (Arc::<Bodies>::default(), Arc::<Owed>::default());

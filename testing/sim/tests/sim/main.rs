@@ -34,6 +34,7 @@ mod overload;
 mod owners;
 mod parts;
 mod play;
+mod quick_proofs;
 mod repair;
 mod restarts;
 mod retention;
