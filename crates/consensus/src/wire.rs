@@ -63,6 +63,8 @@ pub struct Shown {
     pub unfinalized: Vec<Bytes>,
     /// The peer has lost its own record, so it may have seen later certificates than these.
     pub fenced: bool,
+    /// The newest view that the peer has voted to skip, and for which it will so send no intent.
+    pub skipped: u64,
 }
 
 /// A message on [`Lane::Log`](lattice_net::Lane::Log).

@@ -24,4 +24,6 @@ Reads, repair and the ticks compare a state with the archive, so they keep the f
 **What got weaker.** An intent used to bind nobody. Now a validator that forgets one on an unnoticed old disk can help a full third of liars to skip a settled view.
 It already counted among the faulty ([bug 12](../../bugs/bug-12-old-disks.md)). A validator that sees a settled block replaced stops.
 
+**What we missed.** A review found that no old disk is needed. Liars can claim to be fenced, so that a few wiped validators vote without a nonce, and skip a view for which they have sent intents ([2561](../../bugs/bug-2561-a-wiped-intent.md)).
+
 **The tests** are in `testing/sim/tests/sim/settling.rs`. The simulator's checker holds every honest share to a quorum of intents.

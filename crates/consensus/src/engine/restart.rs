@@ -40,12 +40,14 @@ pub struct Sightings {
     certificates: Vec<[Option<Seen>; 3]>,
     /// The newest certificates, whoever signed them.
     newest: [Option<Seen>; 3],
+    /// The newest view in which our own vote to skip is synced.
+    pub skipped: u64,
 }
 
 impl Sightings {
     pub fn new(size: usize) -> Self {
         let none = vec![Default::default(); size];
-        Self { votes: none.clone(), certificates: none, newest: Default::default() }
+        Self { votes: none.clone(), certificates: none, newest: Default::default(), skipped: 0 }
     }
 
     /// The vote is unchecked. Whoever uses it checks it.
@@ -87,6 +89,7 @@ impl Sightings {
             newest: newest(Kind::Finalize),
             unfinalized: [Kind::Notarize, Kind::Nullify].into_iter().filter_map(newest).collect(),
             fenced,
+            skipped: self.skipped,
         }
     }
 }
@@ -110,6 +113,9 @@ pub struct Opening {
     pub skips_from: u64,
     /// In earlier views it may have voted and forgotten it, so there it votes only to skip.
     pub endorses_from: u64,
+    /// So many have skipped the view `skips_from` that its intents can never add up. Otherwise a
+    /// forgotten intent of ours could settle a block that our vote to skip then helps to replace.
+    pub cannot_settle: bool,
 }
 
 /// The starting validator's side.
@@ -122,6 +128,8 @@ pub struct Handshake {
     answered: Signers,
     /// Those who have answered while they were fenced. They are asked again.
     fenced: Signers,
+    /// What those who `answered` have skipped last.
+    skipped: Vec<u64>,
     /// When each peer is next asked, and the wait after that.
     asks: Vec<(u64, u64)>,
     quorum_ms: Option<u64>,
@@ -149,6 +157,7 @@ impl Handshake {
             found,
             answered,
             fenced,
+            skipped: Vec::new(),
             asks,
             quorum_ms,
             grace_ms,
@@ -192,8 +201,12 @@ impl Handshake {
     /// Whether the answers must do in place of a nonce, and can. They bound our forgotten votes
     /// once they share an honest validator with every quorum.
     pub fn can_do_without_a_quorum(&self) -> bool {
-        let others = self.thresholds.size() - self.thresholds.quorum();
-        self.lacks_a_quorum() && self.answered.len() > others + self.thresholds.faulty()
+        self.lacks_a_quorum() && self.meets_every_quorum(self.answered.len())
+    }
+
+    /// Whether so many validators share an honest one with every quorum.
+    fn meets_every_quorum(&self, count: usize) -> bool {
+        count > self.thresholds.size() - self.thresholds.quorum() + self.thresholds.faulty()
     }
 
     /// The peers to ask now.
@@ -214,6 +227,7 @@ impl Handshake {
         let heard = if shown.fenced { &mut self.fenced } else { &mut self.answered };
         let is_first = heard.insert(from);
         if is_first {
+            self.skipped.extend((!shown.fenced).then_some(shown.skipped));
             let newest = shown.newest.iter().chain(shown.unfinalized.iter().take(2));
             self.claimed.extend(newest.cloned().filter_map(read));
         }
@@ -268,7 +282,13 @@ impl Handshake {
             certificates.extend(newest.cloned());
         }
         let highest = certificates.iter().map(|(about, _)| about.view).fold(final_view, u64::max);
-        Opening { certificates, skips_from: highest + 1, endorses_from: highest + UNSEEN_VIEWS + 1 }
+        let skippers = self.skipped.iter().filter(|&&view| view > highest).count();
+        Opening {
+            certificates,
+            skips_from: highest + 1,
+            endorses_from: highest + UNSEEN_VIEWS + 1,
+            cannot_settle: self.meets_every_quorum(skippers),
+        }
     }
 
     fn is_my_vote(&self, rng: &mut impl CryptoRng, encoded: &Bytes) -> bool {

@@ -52,7 +52,11 @@ fn they_sign_nothing_until_every_one_of_the_others_has_answered() {
         net.advance(5, 20_000).await;
         net.meddle(|from, _, lane, message| match EngineMessage::decode(&message) {
             Some(EngineMessage::Shown(_)) if lane == Lane::Engine && (2..4).contains(&from) => {
-                Some(EngineMessage::Shown(Shown::default()).encode())
+                Some(EngineMessage::Shown(Shown { skipped: u64::MAX, ..Shown::default() }).encode())
+            }
+            // Validator 4 hears nothing more, so it can skip no later view by itself.
+            Some(EngineMessage::Shown(shown)) if lane == Lane::Engine && from == 4 => {
+                Some(EngineMessage::Shown(Shown { skipped: u64::MAX, ..shown }).encode())
             }
             Some(EngineMessage::Hello | EngineMessage::Shown(_)) if lane == Lane::Engine => {
                 Some(message)
@@ -71,5 +75,27 @@ fn they_sign_nothing_until_every_one_of_the_others_has_answered() {
         assert!(signed(net) > before);
         net.world().meddler = None;
         net.advance(2, 30_000).await;
+    });
+}
+
+/// R5. The wiped may have sent intents for the next view. If one of the others still could, liars might
+/// hold both a sum that settles its block and the votes that skip it.
+#[test]
+fn they_skip_no_view_whose_intents_could_still_add_up() {
+    run(6, 404, async |net| {
+        net.advance(2, 5000).await;
+        net.meddle(|from, _, lane, message| match EngineMessage::decode(&message) {
+            Some(EngineMessage::Shown(shown)) if lane == Lane::Engine && from == 5 => {
+                Some(EngineMessage::Shown(Shown { skipped: 0, ..shown }).encode())
+            }
+            _ => Some(message),
+        });
+        wipe(net, 0..2);
+        net.sleep(100).await;
+        let before = [0, 1].map(|wiped| net.last_signed(wiped));
+        net.sleep(60_000).await;
+        assert_eq!([0, 1].map(|wiped| net.last_signed(wiped)), before);
+        net.world().meddler = None;
+        net.advance(2, 20_000).await;
     });
 }

@@ -180,7 +180,8 @@ fn a_liar_cannot_fence_an_honest_validator() {
                         vec![honest.newest.unwrap(), future.clone().into()];
                     *lies.lock() += 1;
                     let (unfinalized, newest) = (certificates.clone(), Some(future.into()));
-                    let shown = Shown { votes, certificates, newest, unfinalized, fenced: false };
+                    let shown =
+                        Shown { votes, certificates, newest, unfinalized, ..Shown::default() };
                     return Some(EngineMessage::Shown(shown).encode());
                 }
                 _ => {}

@@ -107,6 +107,8 @@ pub struct Bridge<R> {
     handshake: Option<Handshake>,
     /// When the last one ended.
     shaken_ms: u64,
+    /// How long a fenced validator then waits for a new view before it asks again.
+    stall_ms: u64,
     /// A handshake that only learns how far the relay chain has got.
     survey: Option<Handshake>,
     /// The newest view in which we have voted, or that our disk or a handshake has shown. A single
@@ -140,6 +142,7 @@ impl<R: CryptoRng> Bridge<R> {
             // A fenced validator asks too, to learn how far the relay chain has got.
             handshake: Some(Handshake::new(thresholds, me, voice.clone(), record.clone())),
             shaken_ms: 0,
+            stall_ms: standing::FENCED_STALL_MS,
             survey: None,
             reach: 0,
             router: Router::new(shared.clone()),

@@ -42,6 +42,9 @@ impl<R: CryptoRng> Bridge<R> {
                     continue;
                 }
                 Held::Vote(about, vote) => {
+                    if about.kind == Kind::Nullify {
+                        self.sightings.skipped = self.sightings.skipped.max(about.view);
+                    }
                     self.router.vote(&self.shared.schedule.lock(), about, vote, now_ms)
                 }
                 Held::Certificate(about, certificate) => self.publish(about, certificate, now_ms),

@@ -3,7 +3,7 @@
 use super::*;
 
 /// After this long without a new view, a fenced validator asks whether a quorum is left.
-const FENCED_STALL_MS: u64 = 15_000;
+pub(super) const FENCED_STALL_MS: u64 = 15_000;
 
 impl<R: CryptoRng> Bridge<R> {
     pub(super) fn shake_hands(&mut self, now_ms: u64) {
@@ -11,15 +11,21 @@ impl<R: CryptoRng> Bridge<R> {
         let connected = |peer| links.connected(peer);
         self.ask_anew_if_stuck(now_ms);
         if let Some(over) = self.handshake.take_if(|it| it.is_over(now_ms, connected)) {
-            self.shaken_ms = now_ms;
             // It then votes while it is fenced, so that the nonces can become final.
             let is_needed = over.can_do_without_a_quorum();
-            let Opening { certificates, skips_from, endorses_from } = over.opening(&mut self.rng);
+            let Opening { certificates, skips_from, endorses_from, cannot_settle } =
+                over.opening(&mut self.rng);
+            // The others skip the view at its deadline.
+            self.stall_ms =
+                if is_needed { self.shared.timing.leader_timeout_ms } else { FENCED_STALL_MS };
+            self.shaken_ms = now_ms;
             if skips_from == 1 && self.record.signs_from.is_some() {
                 self.shared.started_at_genesis.store(true, Relaxed);
             }
             self.take_newest(certificates);
-            if let Some(first) = self.record.signs_from.or(is_needed.then_some(0)) {
+            if let Some(first) =
+                self.record.signs_from.or((is_needed && cannot_settle).then_some(0))
+            {
                 let open = Held::Open(first.max(skips_from), first.max(endorses_from));
                 self.held.push_back((self.version, open));
             }
@@ -44,7 +50,7 @@ impl<R: CryptoRng> Bridge<R> {
     fn ask_anew_if_stuck(&mut self, now_ms: u64) {
         let voice = &self.voice;
         let is_mute = self.record.signs_from.is_none() && !voice.signs_in(self.entered.0);
-        let is_stalled = now_ms >= self.shaken_ms.max(self.entered.1) + FENCED_STALL_MS;
+        let is_stalled = now_ms >= self.shaken_ms.max(self.entered.1) + self.stall_ms;
         if is_mute && is_stalled && self.handshake.is_none() {
             self.handshake = Some(self.new_handshake().patient());
         }
