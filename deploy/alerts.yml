@@ -37,6 +37,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It can run no rules, so it checks no block. Its /readyz says why."
 
+      - alert: LatticeOutOfMemory
+        expr: increase(lattice_memory_kills_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its workers are killed for lack of memory, so some blocks go unchecked. Raise its memory limit."
+
+      - alert: LatticeThrottled
+        expr: rate(lattice_cpu_throttled_periods_total[5m]) > 0.25 * rate(lattice_cpu_periods_total[5m])
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its CPU quota keeps stopping it. Raise or remove that limit."
+
+      - alert: LatticeMissedChange
+        expr: lattice_seat_empty == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its epoch has closed, and its seat in the next one is empty. Run `lattice change join`."
+
       - alert: LatticeLogStalled
         expr: lattice_lag_seconds > 30
         for: 1m

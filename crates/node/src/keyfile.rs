@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs::File,
     io::{self, Read},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 use zeroize::Zeroizing;
@@ -91,12 +91,19 @@ pub fn write(path: &Path, secret: &impl Serialize, passphrase: Option<&str>) -> 
     })
 }
 
-/// Reads a key file, unless anybody but its owner has access. A plain file ignores `passphrase`.
+/// Root may let one group read a key. That is how Kubernetes gives a secret to a pod, which cannot change it.
+fn is_private(mode: u32, owner: u32, reader: u32) -> bool {
+    let is_handed_down = owner == 0 && (mode == 0o440 || mode == 0o640 && reader != 0);
+    mode & 0o077 == 0 || is_handed_down
+}
+
+/// Reads a key file, unless it is open to others. A plain file ignores `passphrase`.
 pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Result<T, Error> {
     let failed = |error| Error::File(path.into(), error);
     let mut file = File::open(path).map_err(failed)?;
-    let mode = file.metadata().map_err(failed)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(failed)?;
+    let mode = metadata.mode() & 0o777;
+    if !is_private(mode, metadata.uid(), rustix::process::geteuid().as_raw()) {
         return Err(Error::Loose(path.into(), mode));
     }
     let mut bytes = Zeroizing::new(Vec::new());
@@ -122,4 +129,15 @@ pub fn passphrase_from_environment() -> Result<Option<String>, Error> {
     let Some(path) = std::env::var_os("LATTICE_PASSPHRASE_FILE") else { return Ok(None) };
     let text = files::read_text(path.as_ref()).map_err(|error| Error::File(path.into(), error))?;
     Ok(Some(text.trim_end_matches(['\r', '\n']).into()))
+}
+
+#[cfg(test)]
+#[test]
+fn only_root_may_share_a_key_and_only_for_reading() {
+    for (mode, owner, reader) in [(0o600, 7, 7), (0o440, 0, 7), (0o640, 0, 7), (0o440, 0, 0)] {
+        assert!(is_private(mode, owner, reader), "{mode:o}");
+    }
+    for (mode, owner, reader) in [(0o440, 7, 7), (0o660, 0, 7), (0o444, 0, 7), (0o640, 0, 0)] {
+        assert!(!is_private(mode, owner, reader), "{mode:o}");
+    }
 }

@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod ceremony;
+mod cgroup;
 mod compiling;
 mod config;
 pub mod courier;

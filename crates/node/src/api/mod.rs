@@ -25,6 +25,7 @@ mod quick_proof;
 mod reads;
 mod records;
 mod restored;
+mod seat;
 mod stage_proof;
 mod stripes;
 mod trials;
@@ -36,6 +37,7 @@ pub(crate) use heirlooms::Heirlooms;
 pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
 pub(crate) use restored::MARK as RESTORING;
+pub(crate) use seat::EMPTY as SEAT_EMPTY;
 pub(crate) use untaken::FOLDER as UNTAKEN;
 
 use axum::{
@@ -74,6 +76,7 @@ struct Api {
     depots: untaken::Depots,
     restored: restored::Restored,
     halt: halt::Halt,
+    seat: seat::Seat,
     trials: trials::Trials,
     limits: Arc<Limits>,
     hand_ins: places::HandIns,
@@ -170,6 +173,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         idle_mailboxes: idle_mailboxes::IdleMailboxes::new(data.as_deref()),
         restored: restored::Restored::new(data.as_deref()),
         halt: Default::default(),
+        seat: Default::default(),
         hand_ins: Default::default(),
         stripes: Default::default(),
         checking: Default::default(),
@@ -188,6 +192,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
     tokio::spawn(untaken::run(Arc::downgrade(&api)));
     if let Some(data) = data.clone() {
         tokio::spawn(halt::run(Arc::downgrade(&api), peers.apart(), data.clone()));
+        tokio::spawn(seat::watch(Arc::downgrade(&api)));
         tokio::spawn(restored::mark(Arc::downgrade(&api), data));
     }
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));

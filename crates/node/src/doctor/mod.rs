@@ -6,6 +6,7 @@ mod inbound;
 mod machine;
 mod metrics;
 mod peers;
+mod service;
 mod tcp;
 mod votes;
 mod workers;

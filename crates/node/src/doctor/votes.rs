@@ -65,6 +65,7 @@ pub async fn examine(
         }
     }
     findings.push(duties(&status, &own));
+    findings.extend(super::service::examine(&after));
     findings
 }
 
