@@ -307,7 +307,7 @@ def another_networks_mail(net: Net) -> bool:
 def heavy_blocks_in_a_minute(net: Net, size: int = 2_500_000, mean: int = 500_000, every_ms: int = 6000) -> bool:
     """A block of five times its chain's mean is taken only if it waits at most a minute for the rate (bug 1585)."""
     begin(net, 86400)
-    net.register("a", "--mean-bundle-bytes", mean, "--bundle-bytes", size, "--burst", 16, interval_ms=every_ms)
+    net.register("a", "--mean-bundle-bytes", mean, "--bundle-bytes", size, "--burst", 15, interval_ms=every_ms)
     gateway, parent = net.gateway("a"), ZERO
     watchers: list[Any] = []
     waits: list[int] = []

@@ -336,6 +336,14 @@ pub struct ValidatorStatus {
     pub unaged_tick: u64,
     /// Blocks that are included and have not ended.
     pub pending: usize,
+    /// Chains that want more than they have reserved.
+    #[serde(default)]
+    pub borrowers: usize,
+    /// The time and the bytes of pending blocks that are left to lend to them.
+    #[serde(default)]
+    pub free_cpu_ms: u64,
+    #[serde(default)]
+    pub free_bytes: u64,
     /// Zero once repair is done, and the next validator's disk may be replaced.
     pub chunks_missing: u64,
     /// Chunks that it lacks of blocks that were never included, and may never have been saved.

@@ -33,6 +33,7 @@ function terms(chain) {
   const rows = [
     ["Blocks", `${count(chain.final.number)} final, ${count(chain.included.number - chain.final.number)} under way`],
     ["Pace", `one in ${count(chain.interval_ms)} ms, ${chain.burst} in a burst`],
+    ["Lent", chain.granted_ms ? `${count(chain.granted_ms)} ms of its reservation` : "nothing now"],
     ["Limits", `${size(bundle_bytes)} a bundle, ${count(fuel)} fuel, ${size(memory_bytes)} of memory`],
     ["Backers", chain.backers.join(", ")],
     ["Final head", ...codes([chain.final.head])],

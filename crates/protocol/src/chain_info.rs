@@ -79,6 +79,9 @@ pub struct ChainInfo {
     pub producers: Vec<PublicKey>,
     pub interval_ms: u32,
     pub burst: u32,
+    /// What it has been lent and may bring at once, as the time in which it reserves as much.
+    #[serde(default)]
+    pub granted_ms: u64,
     /// What the owner's next chain update must carry.
     pub sequence: u64,
     /// What the registrar's next chain update must carry.

@@ -70,7 +70,9 @@ impl Chain {
     }
 
     pub(crate) fn covered(&self, allowance: Allowance) -> Allowance {
-        allowance.covering(self.schedule.due(self.finalized.number + 1).map(|kept| kept.terms()))
+        allowance.covering(
+            self.schedule.due(self.finalized.number.saturating_add(1)).map(|kept| kept.terms()),
+        )
     }
 
     pub(crate) fn vet_lowering(&self, new: &Allowance) -> Result<(), Rejection> {

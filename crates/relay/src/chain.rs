@@ -3,6 +3,7 @@
 use crate::{
     Registered, Upload,
     lapses::Lapses,
+    meter::Loan,
     schedule::Schedule,
     shared::{Commit, Shared, write},
 };
@@ -67,6 +68,7 @@ pub struct Chain {
     pub(crate) drops: BTreeMap<u64, Shared<Dropped>>,
     pub(crate) suspects: BTreeSet<PublicKey>,
     pub(crate) lapses: Lapses,
+    pub(crate) loan: Loan,
 }
 
 impl Chain {
@@ -99,6 +101,7 @@ impl Chain {
             drops: BTreeMap::new(),
             suspects: BTreeSet::new(),
             lapses: Lapses::default(),
+            loan: Loan::default(),
         }
     }
 
@@ -181,6 +184,11 @@ impl Chain {
         self.full_ms.saturating_sub(u64::from(self.burst.saturating_sub(1)) * self.token_ms())
     }
 
+    /// Whether this block must wait for a token, since no grant pays for it.
+    pub fn is_held_by_rate(&self, header: &Header, time_ms: u64) -> bool {
+        self.next_token_ms() > time_ms && !self.is_granted(header)
+    }
+
     pub(crate) fn spend_token(&mut self, header: &Header, time_ms: u64) {
         let price_ms = self.price_ms(header).div_ceil(REFILL_SPEED.into());
         self.full_ms = self.full_ms.max(time_ms).saturating_add(price_ms);
@@ -194,7 +202,7 @@ impl Chain {
         self.full_ms = self.full_ms.min(time_ms.saturating_add(depth_ms));
     }
 
-    fn token_ms(&self) -> u64 {
+    pub(crate) fn token_ms(&self) -> u64 {
         self.interval_ms.div_ceil(REFILL_SPEED).into()
     }
 
@@ -248,6 +256,7 @@ impl Commit for Chain {
             drops,
             suspects,
             lapses,
+            loan,
         } = self;
         write(out, &(name, owner, producers, interval_ms, burst, sequence, included, finalized));
         write(out, &(schedule, serials, full_ms, invalid, suspects));
@@ -258,7 +267,7 @@ impl Commit for Chain {
         );
         lapses.commit(out);
         drops.commit(out);
-        write(out, &(reservation, mailbox));
+        write(out, &(reservation, mailbox, loan));
         write(out, &upload.is_some());
         upload.iter().for_each(|upload| upload.commit(out));
     }

@@ -3,12 +3,17 @@
 //! A block counts what its header declares, whatever its backers say. Approved and disputed blocks
 //! count too, since any block that is not final can be accused.
 
-use crate::{Chain, Refusal, State, work::Work};
+use crate::{Chain, Pending, Refusal, State, work::Work};
 use lattice_protocol::{Allowance, ChainInfo, Header};
 
 impl Chain {
-    fn work_of(&self, header: &Header) -> Work {
+    pub(crate) fn work_of(&self, header: &Header) -> Work {
         Work::declared(header, self.time_ms(header))
+    }
+
+    /// That of a block and its ancestors that are not included yet, which count as much as it does.
+    pub(crate) fn work_ahead(&self, header: &Header) -> Work {
+        self.work_of(header).times(header.number.saturating_sub(self.included.number))
     }
 
     /// For how long the chain's reservation pays for this block: an interval, or longer if the block
@@ -23,6 +28,13 @@ impl Chain {
         price(&self.reserved(), self.time_ms(header), header)
     }
 
+    /// What its bytes alone take of the rate. That can be less than an interval.
+    pub fn bytes_price_ms(&self, header: &Header) -> u64 {
+        let reserved = self.reserved();
+        let bytes = Work::block(0, header.bundle_bytes.min(reserved.limits.bundle_bytes)).bytes;
+        u64::from(self.interval_ms) * bytes / Work::mean(&reserved).bytes
+    }
+
     pub fn most_weight_ms(&self) -> u64 {
         most_weight_ms(&self.reserved())
     }
@@ -34,7 +46,7 @@ pub fn weight_ms(chain: &ChainInfo, header: &Header) -> u64 {
 }
 
 pub fn most_weight_ms(reserved: &Allowance) -> u64 {
-    weigh(reserved, Work::block(reserved.reservation.cpu_ms, reserved.limits.bundle_bytes))
+    weigh(reserved, Work::largest(reserved))
 }
 
 /// A block that a cut spares pays as if it kept to the cut. That is one queue at most, and its credit and
@@ -52,17 +64,20 @@ fn weigh(allowance: &Allowance, block: Work) -> u64 {
 
 impl State {
     pub(crate) fn pending_work(&self, chain: &Chain) -> Work {
-        self.pending_of(chain).map(|block| Work::declared(&block.header.body, block.cpu_ms)).sum()
+        self.pending_of(chain).map(Pending::work).sum()
     }
 
-    /// Whether the block fits its chain's credit. Its ancestors that are not included yet count as
-    /// much as it does. The block after the final one always fits.
+    /// Whether the block fits its chain's credit, or else its [grant](crate::meter).
     pub(crate) fn vet_credit(&self, chain: &Chain, header: &Header) -> Result<(), Refusal> {
+        if chain.is_granted(header) { Ok(()) } else { self.vet_own_credit(chain, header) }
+    }
+
+    /// The block after the final one always fits.
+    pub(crate) fn vet_own_credit(&self, chain: &Chain, header: &Header) -> Result<(), Refusal> {
         if header.number == chain.finalized.number + 1 {
             return Ok(());
         }
-        let new = chain.work_of(header).times(header.number.saturating_sub(chain.included.number));
-        let all: Work = [self.pending_work(chain), new].into_iter().sum();
+        let all = self.pending_work(chain).plus(chain.work_ahead(header));
         let credit = Work::credit(&chain.reserved());
         [("ms", all.ms, credit.ms), ("bytes", all.bytes, credit.bytes)]
             .into_iter()
@@ -70,12 +85,13 @@ impl State {
             .map_or(Ok(()), |(unit, needed, limit)| Err(Refusal::Credit { unit, needed, limit }))
     }
 
-    /// How many chains have no credit left for a mean block.
+    /// How many chains have neither credit nor a grant left for a mean block.
     pub fn waiting_chains(&self) -> u32 {
         let waits = |chain: &&Chain| {
             let (pending, allowance) = (self.pending_work(chain), chain.reserved());
             let (mean, credit) = (Work::mean(&allowance), Work::credit(&allowance));
-            pending.ms + mean.ms > credit.ms || pending.bytes + mean.bytes > credit.bytes
+            (pending.ms + mean.ms > credit.ms || pending.bytes + mean.bytes > credit.bytes)
+                && !mean.is_within(chain.loan.grant)
         };
         self.chains().filter(|chain| !chain.serials.is_empty()).filter(waits).count() as u32
     }

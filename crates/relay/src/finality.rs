@@ -50,8 +50,9 @@ impl Draft<'_> {
     /// Ends a block by this ruling, orphans its descendants, and gives them all. The chain carries
     /// on from the block's parent.
     pub fn drop_from(&mut self, block: &Pending, kind: RulingKind) -> Vec<Shared<Pending>> {
-        let header = &block.header.body;
+        let (header, time_ms) = (&block.header.body, self.state.time_ms);
         let chain = self.state.edit_chain(&header.chain);
+        chain.distrust(time_ms);
         chain.included = header.parent_tip();
         chain.schedule.drop_after(chain.included.number);
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);

@@ -3,7 +3,7 @@
 //! A chain reserves one mean block in each interval, and may have 30 s of that pending, which is its
 //! *credit*. The machines must work off all credits in those 30 s, even if every block is disputed.
 
-use crate::{Chain, Rejection, State, work::Work};
+use crate::{Chain, Pending, Rejection, State, work::Work};
 use lattice_protocol::{
     Allowance, CREDIT_MS, ChainName, Machines, Reservation, Thresholds, ValidatorSet,
 };
@@ -57,10 +57,12 @@ impl State {
     /// still lets in, counts until it has ended.
     fn held(&self, chain: &Chain, allowance: &Allowance) -> Work {
         let most = allowance.covering(chain.all_rules().map(|kept| kept.terms()));
-        let largest = Work::block(most.reservation.cpu_ms, most.limits.bundle_bytes);
+        let largest = Work::largest(&most);
         let largest = Work { largest_ms: largest.ms, ..largest };
         // The number of pending blocks is no rate, and may be more than the blocks of 30 s.
-        let pending = Work { blocks: 0, ..self.pending_work(chain) };
+        // What it has borrowed must not keep the registrar waiting.
+        let own = self.pending_of(chain).filter(|it| !it.is_lent).map(Pending::work);
+        let pending = Work { blocks: 0, ..own.sum() };
         Work::credit(&chain.covered(*allowance)).or_more(largest).or_more(pending)
     }
 

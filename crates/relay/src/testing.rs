@@ -475,6 +475,14 @@ impl Net {
         self.step(&Vec::from_iter(self.everyone().map(|one| self.late(one, &[serial]))))
     }
 
+    /// Its chains are lent nothing for an hour, so they have only their floors.
+    pub fn without_loans(mut self) -> Self {
+        for name in Vec::from_iter(self.state.chains.keys().cloned()) {
+            self.state.edit_chain(&name).distrust(0);
+        }
+        self
+    }
+
     /// The registrar sets the chain's interval.
     pub fn set_interval(&mut self, name: &ChainName, interval_ms: u32) {
         let old = self.state.chain(name).expect("the chain is registered");

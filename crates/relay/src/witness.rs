@@ -26,6 +26,7 @@ impl Chain {
             producers: self.producers.clone(),
             interval_ms: self.interval_ms,
             burst: self.burst,
+            granted_ms: self.granted_ms(),
             sequence: self.sequence,
             registrar_sequence: self.registrar_sequence,
             allowance: self.allowance(),

@@ -1,5 +1,6 @@
 //! What blocks take of a validator, and the machines that some pending work needs.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{Allowance, CREDIT_MS, Header, Machines, RunTime, Thresholds};
 use std::iter::Sum;
 
@@ -18,7 +19,7 @@ const BACKERS: usize = 3;
 const LARGEST_BLOCKS_MS: u64 = 16_000;
 
 /// What some blocks take of a validator that checks them all.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Work {
     pub ms: u64,
     pub bytes: u64,
@@ -48,15 +49,37 @@ impl Work {
         Self::block(allowance.mean_cpu_ms(), allowance.mean_bundle_bytes())
     }
 
+    pub fn largest(allowance: &Allowance) -> Self {
+        Self::block(allowance.reservation.cpu_ms, allowance.limits.bundle_bytes)
+    }
+
     /// The mean blocks of 30 s, or the largest block if that is more.
     pub fn credit(allowance: &Allowance) -> Self {
         let blocks = CREDIT_MS.div_ceil(allowance.interval_ms.max(1).into());
-        let largest = Self::block(allowance.reservation.cpu_ms, allowance.limits.bundle_bytes);
+        let largest = Self::largest(allowance);
         Self { largest_ms: largest.ms, ..Self::mean(allowance).times(blocks).or_more(largest) }
     }
 
     pub fn times(self, count: u64) -> Self {
         self.join(self, |one, _| one.saturating_mul(count))
+    }
+
+    /// Rounded up.
+    pub fn part(self, parts: u64) -> Self {
+        self.join(self, |one, _| one.div_ceil(parts))
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        self.join(other, u64::saturating_add)
+    }
+
+    /// What it has more of than `other`.
+    pub fn less(self, other: Self) -> Self {
+        self.join(other, u64::saturating_sub)
+    }
+
+    pub fn is_none(self) -> bool {
+        self.is_within(Self::default())
     }
 
     pub fn is_within(self, most: Self) -> bool {
@@ -71,21 +94,34 @@ impl Work {
         self.join(other, u64::max)
     }
 
+    pub fn or_less(self, other: Self) -> Self {
+        self.join(other, u64::min)
+    }
+
     fn join(self, other: Self, each: impl Fn(u64, u64) -> u64) -> Self {
         let (ms, bytes) = (each(self.ms, other.ms), each(self.bytes, other.bytes));
         let largest_ms = each(self.largest_ms, other.largest_ms);
         Self { ms, bytes, blocks: each(self.blocks, other.blocks), largest_ms }
     }
 
-    /// The least machines that work this off in 30 s, with a third silent and every block disputed.
-    /// A block then needs its backers, and `faulty` + 1 verdicts of the honest validators.
+    /// The time and the bytes that these machines work off in `ms` [at the worst](worst_case).
+    pub fn cleared(thresholds: Thresholds, machines: Machines, ms: u64) -> Self {
+        let (checks, honest) = worst_case(thresholds);
+        let all = |each_ms: u128| u64::try_from(each_ms * u128::from(ms) * honest / checks);
+        Self {
+            ms: all(machines.workers.into()).unwrap_or(u64::MAX),
+            bytes: all(u128::from(machines.link_mbit) * 1000 * 2 / (8 * 3)).unwrap_or(u64::MAX),
+            ..Self::default()
+        }
+    }
+
+    /// The least machines that work this off in 30 s [at the worst](worst_case).
     pub fn needs(self, thresholds: Thresholds) -> Machines {
-        let honest = thresholds.size() - thresholds.faulty();
-        let checks = (thresholds.faulty() + 1 + BACKERS).min(honest) as u128;
-        let time = BUSY_PERCENT * u128::from(CREDIT_MS) * honest as u128;
+        let (checks, honest) = worst_case(thresholds);
+        let time = BUSY_PERCENT * u128::from(CREDIT_MS) * honest;
         let each_ms = |total: u64| (u128::from(total) * checks * 100).div_ceil(time);
         let count = |count: u128| count.try_into().unwrap_or(u32::MAX);
-        let is_large = checks < honest as u128;
+        let is_large = checks < honest;
         let for_lapses = if is_large { self.largest_ms.div_ceil(LARGEST_BLOCKS_MS) } else { 0 };
         Machines {
             workers: count(each_ms(self.ms).max(for_lapses.into())),
@@ -96,8 +132,15 @@ impl Work {
     }
 }
 
+/// With a third silent and every block disputed, a block needs its backers and `faulty` + 1 verdicts.
+/// Gives those checks, and the honest validators who share them.
+fn worst_case(thresholds: Thresholds) -> (u128, u128) {
+    let honest = thresholds.size() - thresholds.faulty();
+    ((thresholds.faulty() + 1 + BACKERS).min(honest) as u128, honest as u128)
+}
+
 impl Sum for Work {
     fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
-        all.fold(Self::default(), |sum, one| sum.join(one, u64::saturating_add))
+        all.fold(Self::default(), Self::plus)
     }
 }

@@ -1,7 +1,7 @@
 //! Token buckets: the bound on what a chain or a peer can make this validator do.
 
-use lattice_protocol::{ChainName, PublicKey};
-use lattice_relay::Chain;
+use lattice_protocol::{CREDIT_MS, ChainName, Header, PublicKey};
+use lattice_relay::{Chain, SAVINGS_MS};
 use std::collections::BTreeMap;
 
 /// Prices and bursts are in units of refill time, so one number is the whole state.
@@ -41,9 +41,14 @@ struct Charged {
 
 /// One bucket of blocks for each registered chain. It is twice as generous as the relay chain's, so
 /// that it never stops a chain that the relay chain would accept.
+///
+/// Each block that the chain has borrowed for refills it, and a grant deepens it. So blocks that are
+/// never included get no more than they did without a loan, but for that depth.
 #[derive(Default)]
 pub struct ChainBuckets {
     buckets: BTreeMap<ChainName, Charged>,
+    /// A loan of time must not refill the disks' room, so bytes also have a bucket that no loan refills.
+    bytes: BTreeMap<ChainName, (Bucket, u64)>,
     spare_bursts: u64,
 }
 
@@ -60,7 +65,29 @@ impl ChainBuckets {
         // A producer caught with an invalid block leaves half of the bucket to the others.
         let bursts = self.spare_bursts + if chain.is_suspect(producer) { 1 } else { 2 };
         let (price, burst_ms) = self.terms(chain);
-        self.bucket(chain).wait(now, price, burst_ms * bursts)
+        let granted_ms = if chain.has_grant() { largest_grant_ms(chain) } else { 0 };
+        let depth_ms = burst_ms * bursts + granted_ms * (1 + self.spare_bursts);
+        let wait_ms = self.bucket(chain).wait(with_loans(now, chain), price, depth_ms);
+        wait_ms.max(self.bytes(chain).wait(now, 0, self.bytes_depth_ms(chain)))
+    }
+
+    pub fn charge_for(&mut self, now: u64, chain: &Chain, header: &Header) {
+        self.charge(now, chain, chain.price_ms(header));
+        let mut bytes = self.bytes(chain);
+        bytes.charge(now, chain.bytes_price_ms(header).div_ceil(2));
+        self.bytes.insert(chain.name.clone(), (bytes, now));
+    }
+
+    /// More than the relay chain lends, and than the floor can bring at once after that.
+    fn bytes_depth_ms(&self, chain: &Chain) -> u64 {
+        SAVINGS_MS + (3 + self.spare_bursts) * (self.terms(chain).1 + largest_grant_ms(chain))
+    }
+
+    /// A debt from other terms is cut as that of [`Self::bucket`] is.
+    fn bytes(&self, chain: &Chain) -> Bucket {
+        let (Bucket { full_at }, at) = self.bytes.get(&chain.name).copied().unwrap_or_default();
+        let most_ms = self.bytes_depth_ms(chain) + chain.most_weight_ms().div_ceil(2);
+        Bucket { full_at: full_at.min(at + most_ms) }
     }
 
     /// Whether the chain can pay for a block that is saved already, and still for so many new ones.
@@ -70,7 +97,8 @@ impl ChainBuckets {
     }
 
     /// A block that weighs more than an interval leaves a debt.
-    pub fn charge(&mut self, now: u64, chain: &Chain, weight_ms: u64) {
+    fn charge(&mut self, now: u64, chain: &Chain, weight_ms: u64) {
+        let now = with_loans(now, chain);
         let ((_, burst_ms), mut bucket) = (self.terms(chain), self.bucket(chain));
         bucket.charge(now, weight_ms.div_ceil(2));
         let charged = Charged { bucket, at: now, burst_ms, most_weight_ms: chain.most_weight_ms() };
@@ -100,6 +128,15 @@ impl ChainBuckets {
         let price = u64::from(interval_ms).div_ceil(2);
         (price, price * (u64::from(burst) + 2))
     }
+}
+
+/// The time by which the chain's bucket refills.
+fn with_loans(now: u64, chain: &Chain) -> u64 {
+    now + chain.borrowed_ms() / 2
+}
+
+fn largest_grant_ms(chain: &Chain) -> u64 {
+    CREDIT_MS.max(chain.most_weight_ms()).div_ceil(2)
 }
 
 #[cfg(test)]
@@ -166,6 +203,41 @@ mod tests {
             assert!(buckets.wait(6000, &chain, &key) > 0);
             chain.reservation.mean_cpu_ms = None;
             assert_eq!(buckets.wait(6000, &chain, &key), 0);
+        }
+    }
+
+    /// Blocks that are never included must not get what those that are have been lent.
+    #[test]
+    fn a_loan_makes_room_for_its_own_blocks_and_no_more_bytes_than_an_hour_of_the_rate() {
+        use lattice_relay::testing::{Net, chain};
+        let (mut net, mut buckets) = (Net::new(4, 1), super::ChainBuckets::default());
+        let key = net.producer.public();
+        for _ in 0..60 {
+            let (its, header) = (net.state.chain(&chain(0)).unwrap(), net.header(&chain(0), 0));
+            assert_eq!(buckets.wait(net.state.time_ms(), its, &key), 0);
+            buckets.charge_for(net.state.time_ms(), its, &header);
+            net.step(&net.commitments_due());
+            let serial = net.include(&chain(0));
+            net.approve(serial);
+        }
+        let (now, mut its) = (net.state.time_ms(), net.state.chain(&chain(0)).unwrap().clone());
+        let mut siblings = 0;
+        while buckets.wait(now, &its, &key) == 0 {
+            buckets.charge_for(now, &its, &net.header(&chain(0), siblings));
+            siblings += 1;
+        }
+        assert!((1..=2 * 18 + 5).contains(&siblings), "{siblings}");
+
+        its.reservation.mean_bundle_bytes = None;
+        let largest =
+            lattice_protocol::Header { bundle_bytes: u32::MAX, ..net.header(&chain(0), 0) };
+        let mut taken = 0;
+        while buckets.wait(now, &its, &key) == 0 || taken == 0 {
+            buckets.charge_for(now, &its, &largest);
+            // As if the chain were lent as much in time alone.
+            buckets.buckets.clear();
+            taken += 1;
+            assert!(taken < 1300, "an hour has 1,200 at twice the rate");
         }
     }
 

@@ -5,7 +5,8 @@ use commonware_runtime::{
     telemetry::metrics::{Counter, CounterFamily, Gauge, GaugeFamily, Histogram, MetricsExt},
 };
 use lattice_consensus::Finalized;
-use lattice_protocol::{RulingKind, ValidatorIndex};
+use lattice_protocol::{RulingKind, ValidatorIndex, ValidatorSet};
+use lattice_relay::State;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -44,6 +45,9 @@ pub struct Meters {
     pending: Gauge,
 
     waiting_chains: Gauge,
+    borrowers: Gauge,
+    free_cpu_ms: Gauge,
+    free_bytes: Gauge,
     disputes: Gauge,
     disabled: Gauge,
     invalid: Counter,
@@ -72,6 +76,11 @@ impl Meters {
             pending: context.gauge("pending", "Included blocks that have not ended"),
             waiting_chains: context
                 .gauge("waiting_chains", "Chains that have used up their credit"),
+            borrowers: context.gauge("borrowers", "Chains that want more than they have reserved"),
+            free_cpu_ms: context
+                .gauge("free_cpu_ms", "Time of pending blocks that is left to lend"),
+            free_bytes: context
+                .gauge("free_bytes", "Bytes of pending blocks that are left to lend"),
             disputes: context.gauge("disputes", "Open disputes"),
             disabled: context.gauge("disabled", "1 if this validator is disabled"),
             invalid: context.counter("invalid", "Blocks that a dispute found invalid"),
@@ -85,6 +94,14 @@ impl Meters {
         let _ = meters.dropped.get_or_create(&[("reason", "malformed")]);
         meters.queued("workers", 0);
         meters
+    }
+
+    pub fn follow_lending(&self, validator_set: &ValidatorSet, state: &State) {
+        let (free, capped) =
+            (state.free_room(validator_set), |it: u64| it.try_into().unwrap_or(i64::MAX));
+        self.borrowers.set(state.borrowers() as i64);
+        self.free_cpu_ms.set(capped(free.cpu_ms));
+        self.free_bytes.set(capped(free.bytes));
     }
 
     pub fn follow(&self, me: ValidatorIndex, Finalized { state, ruled, .. }: &Finalized) {

@@ -18,6 +18,9 @@ pub struct Chains {
     pub count: usize,
     pub interval_ms: u32,
     pub phase: Phase,
+    /// From `peak_s[0]` to `peak_s[1]` its blocks come this often. It reserves only `interval_ms`.
+    pub peak_interval_ms: Option<u32>,
+    pub peak_s: Option<[f64; 2]>,
     /// Log-uniform for each block.
     pub bundle_bytes: [u32; 2],
     /// That long on this machine under our engine, so a faster engine gains nothing by it.
@@ -33,6 +36,20 @@ pub struct Chains {
     pub producer: Producer,
     /// The share of its turns in which a malicious producer misbehaves. The default is all.
     pub misbehave_share: Option<f64>,
+}
+
+/// A time in which a chain's blocks come faster than it has reserved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peak {
+    pub interval_ms: u32,
+    pub during_ms: [u64; 2],
+}
+
+impl Peak {
+    /// The pause after a block that is due at this time, if that is in the peak.
+    pub fn pause_ms(self, due_ms: u64) -> Option<u64> {
+        (self.during_ms[0]..self.during_ms[1]).contains(&due_ms).then_some(self.interval_ms.into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +102,11 @@ impl Chains {
         self.cost_ms.or(self.work_ms).unwrap_or_default()
     }
 
+    pub fn peak(&self) -> Option<Peak> {
+        let during_ms = self.peak_s?.map(|s| (s * 1000.0) as u64);
+        Some(Peak { interval_ms: self.peak_interval_ms?, during_ms })
+    }
+
     /// Honest producers take as many parts as the scenario and the protocol allow, and others one.
     pub fn part_count(&self) -> PartCount {
         let allowed = self.parts.filter(|_| self.producer == Producer::Honest).unwrap_or(1);
@@ -116,6 +138,11 @@ impl Chains {
         let agreed = limits.all(|limit| self.p99_s.is_none_or(|own| own == limit));
         require(agreed, "a class can have only one p99_s")?;
         require(self.interval_ms > 0, "interval_ms must be above 0")?;
+        let both = self.peak_interval_ms.is_some() == self.peak_s.is_some();
+        require(both, "peak_interval_ms and peak_s go together")?;
+        require(self.peak_interval_ms != Some(0), "peak_interval_ms must be above 0")?;
+        let is_span = |[from, until]: [f64; 2]| is_time(from) && is_time(until) && from <= until;
+        require(self.peak_s.is_none_or(is_span), "peak_s must be [from, until], in seconds")?;
         require(is_time(self.from_s), "from_s must be a time in seconds")?;
         let ordered = self.until_s.is_none_or(|until| is_time(until) && until >= self.from_s);
         require(ordered, "until_s must not come before from_s")?;

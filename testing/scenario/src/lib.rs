@@ -11,7 +11,7 @@ mod regions;
 pub mod score;
 pub mod slow_start;
 
-pub use chains::{Chains, Phase, Producer};
+pub use chains::{Chains, Peak, Phase, Producer};
 pub use changes::{Operator, Turnover};
 pub use draws::Draws;
 pub use features::Feature;
@@ -275,8 +275,10 @@ impl Hardware {
 }
 
 /// What a chain reserves whose blocks run for up to this long. A producer must leave a margin.
-pub fn reservation_for(most_ms: f64) -> Reservation {
-    Reservation::full(((most_ms * 1.15) as u32 + 10).min(MAX_CPU_MS))
+/// One with a peak leaves little, so that what it borrows is real work, which is the worst for the pool.
+pub fn reservation_for(most_ms: f64, peak: Option<Peak>) -> Reservation {
+    let margin = if peak.is_some() { 1.0 } else { 1.15 };
+    Reservation::full(((most_ms * margin) as u32 + 10).min(MAX_CPU_MS))
 }
 
 impl Links {

@@ -212,7 +212,12 @@ fn turns(scenario: &Scenario, kind: &Chains, nth: usize, dice: &mut Dice) -> Vec
             lot: dice.unit(),
         }
     };
-    (first_ms..end_ms).step_by(kind.interval_ms as usize).map(turn).collect()
+    let next = |&due_ms: &u64| {
+        let peak_ms = kind.peak().and_then(|peak| peak.pause_ms(due_ms));
+        Some(due_ms + peak_ms.unwrap_or(kind.interval_ms.into()))
+    };
+    let times = std::iter::successors(Some(first_ms), next);
+    times.take_while(|due_ms| *due_ms < end_ms).map(turn).collect()
 }
 
 fn strikes(scenario: &Scenario, honest: &[ValidatorIndex], turnovers: &[Turnover]) -> Vec<Strike> {

@@ -89,6 +89,7 @@ impl Validators {
             producers: own.producers.clone(),
             interval_ms: own.interval_ms,
             burst: own.burst,
+            granted_ms: 0,
             sequence: 0,
             registrar_sequence: 0,
             allowance: own.allowance(),

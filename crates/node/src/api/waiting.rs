@@ -14,7 +14,7 @@ const SLOW_CHECK_MS: u32 = 500;
 pub fn with_rate(state: &State, mut status: BlockStatus) -> BlockStatus {
     if let Some(chain) = state.chain(&status.chain)
         && status.stage < Stage::Included
-        && chain.next_token_ms() > state.time_ms()
+        && chain.is_held_by_rate(&status.header, state.time_ms())
     {
         status.waiting_for = Some(rate_in_words(chain.interval_ms, chain.burst));
     }

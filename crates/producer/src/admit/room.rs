@@ -5,6 +5,9 @@ use lattice_http::{Code, Problem};
 use lattice_protocol::{CREDIT_MS, ChainInfo, queue};
 use lattice_relay::{most_weight_ms, weight_ms};
 
+/// About the time in which a new grant is heard of.
+const GRANT_MS: u64 = 500;
+
 /// How much of its burst the chain has spent. No proof shows that, so inclusions are counted.
 #[derive(Default)]
 pub(crate) struct Spent {
@@ -40,6 +43,7 @@ impl Producer {
         let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));
         let spent_ms = self.spent.until_ms.saturating_sub(self.now.ms());
         let due_ms = waiting.map(|it| weight_ms(chain, it)).fold(spent_ms, u64::saturating_add);
+        let due_ms = due_ms.saturating_sub(chain.granted_ms);
         let why = if !terms::is_within_queue(chain, number) {
             format!("{most} blocks are waiting to be final")
         } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(chain) - interval_ms {
@@ -47,6 +51,8 @@ impl Producer {
         } else {
             return Ok(());
         };
-        Err(Code::Busy.because(why).retry_in(interval_ms))
+        // A chain that is being lent to has room again long before its next interval.
+        let pause_ms = if chain.granted_ms > 0 { interval_ms.min(GRANT_MS) } else { interval_ms };
+        Err(Code::Busy.because(why).retry_in(pause_ms))
     }
 }

@@ -76,6 +76,7 @@ impl From<ChainInfo> for crate::ChainInfo {
             producers: old.producers.clone(),
             interval_ms: old.interval_ms,
             burst: old.burst,
+            granted_ms: 0,
             sequence: old.sequence,
             registrar_sequence: old.registrar_sequence,
             allowance: old.allowance,

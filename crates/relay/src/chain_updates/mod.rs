@@ -146,6 +146,7 @@ impl State {
                 let old_credit = chain.chain_update_credit();
                 chain.amend(changes, from_number);
                 chain.cap_debt(time_ms);
+                chain.refit_loan(time_ms);
                 chain.forgive_cut(old_credit, time_ms);
                 Event::AllowanceChanged { chain: name }
             }

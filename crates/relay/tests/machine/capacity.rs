@@ -12,10 +12,11 @@ use lattice_relay::{
 /// disputed block, so a worker carries five such chains.
 fn stating(workers: u32, chains: usize) -> Net {
     let params = Params { machines: Machines { workers, ..Machines::AMPLE }, ..Params::default() };
-    Net::founded(10, chains, params, |it| *it = usual(it.name.clone(), it.owner)).started()
+    let net = Net::founded(10, chains, params, |it| *it = usual(it.name.clone(), it.owner));
+    net.started().without_loans()
 }
 
-fn usual(name: ChainName, key: PublicKey) -> Registration {
+pub fn usual(name: ChainName, key: PublicKey) -> Registration {
     Registration::new(name, key, Rules { limits: Limits::default(), ..rules(0) })
 }
 
@@ -250,7 +251,7 @@ fn the_default_genesis_admits_sixty_chains_with_the_default_limits_at_their_rate
     let params = Params::default();
     let mut net = Net::founded(100, 60, params, |it| *it = usual(it.name.clone(), it.owner));
     net.step(&net.commitments_due());
-    assert_eq!(fill(&mut net).len(), 5);
+    assert_eq!(fill(&mut net.without_loans()).len(), 5);
 }
 
 /// The table in `docs/operating.md`.

@@ -13,6 +13,7 @@ mod lapses;
 mod links;
 mod long_trials;
 mod mail;
+mod meter;
 mod old_queues;
 mod old_records;
 mod orders;

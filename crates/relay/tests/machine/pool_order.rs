@@ -59,7 +59,7 @@ fn one_chains_siblings_do_not_displace_a_run_of_another() {
 
 #[test]
 fn a_block_that_waits_for_its_chains_next_token_keeps_the_relay_chain_going() {
-    let mut net = Net::new(4, 1);
+    let mut net = Net::new(4, 1).without_loans();
     let next = |net: &Net| entry(net.candidate(net.header(&chain(0), 0)));
     while net.try_step(&[next(&net)]).is_ok() {
         let serial = net.include(&chain(0));

@@ -145,7 +145,8 @@ impl Collection {
             ctx.job(Job::SumApprovals(Sum { approvals, signers, is_evidence: false }));
             return Vec::new();
         }
-        if ctx.is_overloaded() {
+        // A lent block's checks are the first to queue.
+        if ctx.is_overloaded() || pending.is_lent {
             self.collector.on_overload();
         }
         let (checkers, reason) =

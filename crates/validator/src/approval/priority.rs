@@ -106,7 +106,7 @@ fn rank(
         // dispute to the back of the queue.
         _ => {
             let delay_ms = assignment::delay_ms(&ctx.policy, ctx.thresholds(), levels, tranche);
-            let (pending, rank) = (pending.clone(), pending.timeline().included_ms + delay_ms);
+            let (pending, rank) = (pending.clone(), due_ms(ctx, pending) + delay_ms);
             Some(Owed { pending, share: Share::Approval, rank, drawn: true, called: true })
         }
     }
@@ -118,6 +118,11 @@ fn ahead_of_its_turn(ctx: &Context, pending: &Arc<Pending>) -> Option<Owed> {
     let is_worth_it = ctx.scheduler.is_slow(&pending.header.body.chain)
         || ctx.scheduler.has_slow_run(pending.serial);
     (is_worth_it && pending.is_disputed()).then(|| as_participant(ctx, pending))
+}
+
+/// A chain that keeps to its reservation must not wait for what others have borrowed.
+fn due_ms(ctx: &Context, pending: &Pending) -> u64 {
+    pending.timeline().included_ms + if pending.is_lent { ctx.policy.lent_delay_ms } else { 0 }
 }
 
 fn round(ctx: &Context, pending: &Pending) -> u64 {
@@ -137,7 +142,7 @@ fn as_participant(ctx: &Context, pending: &Arc<Pending>) -> Owed {
     let round = round(ctx, pending);
     let is_suspect = !pending.approved && pending.looks_invalid();
     let after_ms = if is_suspect { 0 } else { DISPUTE_DUE_MS + round * ROUND_DUE_MS };
-    let rank = pending.timeline().included_ms + after_ms;
+    let rank = due_ms(ctx, pending) + after_ms;
     let called = is_called(ctx, pending);
     Owed { pending: pending.clone(), share: Share::Dispute, rank, drawn: false, called }
 }

@@ -126,7 +126,7 @@ impl Holder {
                 ctx.meters.dropped("chain_over_rate");
                 return None;
             }
-            self.buckets.charge(ctx.now, chain, chain.price_ms(&header.body));
+            self.buckets.charge_for(ctx.now, chain, &header.body);
             self.paid.insert(block, Paid { at_ms: (ctx.running_ms)(), until }, 1);
         }
         self.writing.insert((saving, tick), backers.into_iter().collect());

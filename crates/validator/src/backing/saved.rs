@@ -25,7 +25,7 @@ struct Block {
 fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
     state.chain(&header.body.chain).is_some_and(|chain| {
         header.body.extends(&chain.included)
-            && chain.next_token_ms() <= state.time_ms()
+            && !chain.is_held_by_rate(&header.body, state.time_ms())
             && state.admit_held(header, true).is_ok()
     })
 }

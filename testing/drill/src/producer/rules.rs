@@ -61,7 +61,8 @@ pub fn shortening(cost_ms: f64, rounds_per_ms: u32) -> Option<String> {
 /// default fuel on top of that.
 pub fn registration_for(chain: &Toy, kind: &Chains) -> Registration {
     let bundle_bytes = kind.bundle_bytes[1];
-    let (interval_ms, reservation) = (kind.interval_ms, reservation_for(kind.run_ms()[1]));
+    let (interval_ms, reservation) =
+        (kind.interval_ms, reservation_for(kind.run_ms()[1], kind.peak()));
     if kind.part_count().get() > 1 {
         let usual =
             Registration::new(chain.name.clone(), chain.key.public(), in_parts(chain, kind));

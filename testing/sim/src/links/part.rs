@@ -149,7 +149,10 @@ impl<T> Part<T> {
         let next = port.pop();
         port.busy = next.is_some();
         if let Some(piece) = next {
-            let takes = Duration::from_nanos(piece.bytes as u64 * 8000 / self.hardware.mbit_s);
+            let Hardware { mbit_s, uneven_percent, .. } = self.hardware;
+            let percent =
+                100 - uneven_percent + uneven_percent * (u64::from(machine) * 37 % 101) / 50;
+            let takes = Duration::from_nanos(piece.bytes as u64 * 800_000 / (mbit_s * percent));
             let takes = takes + Duration::from_micros(self.hardware.packet_us);
             self.events.add(now + takes, Event::Passed(direction, piece));
         }

@@ -88,6 +88,9 @@ struct LinkOptions {
     // `Hardware::stays_warm` says what it gains, why it is off and when to turn it on.
     #[arg(long, requires = "slow_start")]
     stay_warm: bool,
+    /// The links' speeds lie evenly between so much below the stated one and as much above it.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..100))]
+    uneven_links: u64,
     /// How connections share a link.
     #[arg(long, value_enum, default_value = "fair", requires = "scenario")]
     sharing: Sharing,
@@ -192,6 +195,7 @@ impl Scripted {
         if let Some(hardware) = &mut setup.hardware {
             hardware.stays_warm = self.links.stay_warm;
             hardware.sharing = self.links.sharing;
+            hardware.uneven_percent = self.links.uneven_links;
             hardware.packet_us = self.links.packet_us;
         }
         for assignment in &self.set {

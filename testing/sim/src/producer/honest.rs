@@ -144,7 +144,10 @@ impl Turns {
         let (context, [from_ms, until_ms]) = (&producer.site.context, producer.load.active_ms);
         loop {
             let is_due = std::mem::take(&mut self.is_due);
-            context.sleep(if is_due { Duration::ZERO } else { producer.pause() }).await;
+            let peak =
+                producer.load.peak.and_then(|it| it.pause_ms(now_ms(context) - self.began_ms));
+            let pause = || peak.map_or_else(|| producer.pause(), Duration::from_millis);
+            context.sleep(if is_due { Duration::ZERO } else { pause() }).await;
             let age_ms = now_ms(context) - self.began_ms;
             if age_ms >= from_ms {
                 return !producer.is_retired() && age_ms < until_ms;

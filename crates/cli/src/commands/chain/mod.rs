@@ -82,6 +82,11 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
         writeln!(text, "  upload    {module}, {received} of {module_bytes} bytes")?;
     }
     writeln!(text, "  pace      a block in {} ms, {} in a burst", chain.interval_ms, chain.burst)?;
+    if chain.burst < lattice_relay::BORROWING_BURST {
+        writeln!(text, "  lent      never, with a burst below {}", lattice_relay::BORROWING_BURST)?;
+    } else if chain.granted_ms > 0 {
+        writeln!(text, "  lent      {} ms of its reservation", chain.granted_ms)?;
+    }
     write!(text, "  backers   {:?}", chain.backers)?;
     output.print(chain, text)
 }
