@@ -3,7 +3,8 @@
 use crate::outbound::Outbound;
 use lattice_net::{Lane, To};
 use lattice_protocol::{
-    Approval, ApprovalCertificate, LooseApprovals, Serial, Tickets, Verdict, encode,
+    Approval, ApprovalCertificate, Beacon, BlsSignature, LooseApprovals, Serial, Tickets, Verdict,
+    encode,
 };
 use lattice_relay::Pending;
 use lattice_validator::wire::Message;
@@ -25,7 +26,9 @@ impl Outbound {
 
     /// Shows everybody its own approval as if it were a certificate.
     pub fn ask_with_a_forgery(&self, tickets: &Tickets, block: &Pending) {
-        let (liar, Some(draw)) = (&self.liar_state, block.draw()) else { return };
+        // Its secret does not depend on the beacon, so the forgery can come before the truth.
+        let beacon = Beacon { height: block.height, signature: BlsSignature::ZERO };
+        let (liar, draw) = (&self.liar_state, block.draw_by(beacon));
         let own =
             Approval::new(&liar.validator_set, &liar.keys, &block.id, tickets.assignment(&draw));
         let mut loose = LooseApprovals::new(block.serial, block.id);
