@@ -6,7 +6,7 @@ use crate::{
     wire::{ChainInfo, MAX_TEAM},
 };
 use futures::{StreamExt, stream};
-use lattice_protocol::{ChainName, ValidatorIndex};
+use lattice_protocol::{ChainName, Tip, ValidatorIndex};
 
 /// Up to this many validators, asking them all is cheap, and quicker than a relay block.
 const MOST_VOUCHING: usize = 100;
@@ -32,7 +32,14 @@ impl Client {
         let group = async { Ok(self.ask_group(name).await.unwrap_or_default()) };
         let (proven, (backers, spare_backers, _)) =
             tokio::try_join!(self.proven_chain(name), group)?;
-        Ok(ChainInfo { backers, spare_backers, ..proven.info })
+        Ok(self.with_quick_tip(ChainInfo { backers, spare_backers, ..proven.info }))
+    }
+
+    /// The relay chain's final tip is only "at least".
+    fn with_quick_tip(&self, info: ChainInfo) -> ChainInfo {
+        let quick = self.memory().borrow().quick.get(&info.name).copied();
+        let at_least = |tip: Tip| quick.filter(|it| it.number > tip.number).unwrap_or(tip);
+        ChainInfo { finalized: at_least(info.finalized), included: at_least(info.included), ..info }
     }
 
     pub(crate) fn is_small(&self) -> bool {
@@ -66,7 +73,8 @@ impl Client {
         };
         let prove = |(name, backers, spare_backers)| async move {
             let proven = self.first(|at| self.chain_at_least(at, &name, least)).await.ok();
-            (name, proven.map(|it| ChainInfo { backers, spare_backers, ..it.info }))
+            let info = proven.map(|it| ChainInfo { backers, spare_backers, ..it.info });
+            (name, info.map(|it| self.with_quick_tip(it)))
         };
         Ok(stream::iter(listed).map(prove).buffered(CHAINS_AT_ONCE).collect().await)
     }

@@ -24,6 +24,7 @@ pub mod past;
 mod peers;
 mod pool;
 mod proven;
+mod quick;
 mod quorum_query;
 mod reads;
 mod recency;

@@ -5,7 +5,9 @@
 
 use crate::{Client, Code, Error, ProvenChain};
 use lattice_http::Sighting;
-use lattice_protocol::{ChainName, FinalityCertificate, Proof, RulingKind, Tip, ValidatorIndex};
+use lattice_protocol::{
+    ChainInfo, ChainName, FinalityCertificate, Proof, RulingKind, Tip, ValidatorIndex,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tokio::sync::watch;
@@ -13,8 +15,11 @@ use tokio::sync::watch;
 /// All of it was verified. A caller that keeps it on disk is as safe after a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memory {
-    /// The newest final block of each chain.
+    /// The newest block of each chain that the relay chain has ruled final.
     pub tips: BTreeMap<ChainName, Tip>,
+    /// The newest that has a quick proof, while that is higher.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub quick: BTreeMap<ChainName, Tip>,
     /// The newest final relay header of the client's own epoch.
     pub seal: Option<FinalityCertificate>,
     /// How the validators have contradicted it. It stays until the process ends.
@@ -25,7 +30,20 @@ pub struct Memory {
 impl Memory {
     pub fn note_tip(&mut self, chain: &ChainName, tip: Tip) -> bool {
         let is_news = tip.number > self.tips.get(chain).map_or(0, |old| old.number);
+        if self.quick.get(chain).is_some_and(|it| it.number < tip.number || *it == tip) {
+            self.quick.remove(chain);
+        }
         is_news.then(|| self.tips.insert(chain.clone(), tip)).is_some()
+    }
+
+    pub fn note_quick(&mut self, chain: &ChainName, tip: Tip) -> bool {
+        let is_news = tip.number > self.final_tip(chain).map_or(0, |old| old.number);
+        is_news.then(|| self.quick.insert(chain.clone(), tip)).is_some()
+    }
+
+    /// The highest block that is proven final in either way.
+    pub fn final_tip(&self, chain: &ChainName) -> Option<Tip> {
+        self.quick.get(chain).or(self.tips.get(chain)).copied()
     }
 
     pub fn note_seal(&mut self, seal: &FinalityCertificate) {
@@ -63,24 +81,34 @@ impl Client {
         name: &ChainName,
         look: impl Future<Output = Result<ProvenChain, Error>>,
     ) -> Result<ProvenChain, Error> {
-        let proven = self.memory().borrow().tips.get(name).copied();
+        let (ruled, quick) = {
+            let memory = self.memory().borrow();
+            (memory.tips.get(name).copied(), memory.quick.get(name).copied())
+        };
         let answer = look.await;
         // A closed epoch's tips are not meant to be the newest.
-        if let Some(Tip { number, id, .. }) = proven.filter(|_| !self.0.is_past) {
-            let lacks_it = match &answer {
-                Ok(ProvenChain { info, .. }) => {
-                    info.finalized.number <= number && info.finalized.id != id
-                }
-                Err(error) => error.code() == Some(Code::UnknownChain),
-            };
-            if lacks_it {
-                let why = format!(
-                    "the validators lack block {number} of {name}, {id}, which was proven final. They may have been restored from backups"
-                );
-                self.memory().send_modify(|memory| _ = memory.contradiction.get_or_insert(why));
-            }
+        let lacks = |proven: &Tip, tip_of: fn(&ChainInfo) -> Tip| match &answer {
+            _ if self.0.is_past => false,
+            Ok(it) => tip_of(&it.info).number <= proven.number && tip_of(&it.info).id != proven.id,
+            Err(error) => error.code() == Some(Code::UnknownChain),
+        };
+        let why = |Tip { number, id, .. }| {
+            format!(
+                "the validators lack block {number} of {name}, {id}, which was proven final. They may have been restored from backups"
+            )
+        };
+        let is_ruled =
+            |tip: &Tip| answer.as_ref().is_ok_and(|it| it.info.finalized.number >= tip.number);
+        let mut due = ruled.into_iter().chain(quick.filter(is_ruled));
+        if let Some(tip) = due.find(|tip| lacks(tip, |it| it.finalized)) {
+            self.memory().send_modify(|memory| _ = memory.contradiction.get_or_insert(why(tip)));
         }
-        self.unless_contradicted().and(answer)
+        self.unless_contradicted()?;
+        // They may yet include it again, so nothing has been contradicted.
+        match quick.filter(|tip| lacks(tip, |it| it.included)) {
+            Some(tip) => Err(Code::Unavailable.because(why(tip)).into()),
+            None => answer,
+        }
     }
 
     /// Fails once the validators have gone back on what was final.

@@ -180,9 +180,11 @@ impl Client {
         self.in_any_epoch(read, |_, proof| Ok(proof)).await
     }
 
-    /// A block's verified finality proof.
+    /// The verified proof that the relay chain has ruled a block final. If this client has its quick
+    /// proof, it waits for that.
     pub async fn proof(&self, id: BlockId) -> Result<Proof, Error> {
-        Ok(only_final(self.ruling(id).await?)?)
+        let is_due = self.memory().borrow().quick.values().any(|tip| tip.id == id);
+        Ok(only_final(if is_due { self.wait_ruling(id).await } else { self.ruling(id).await? })?)
     }
 
     /// Waits, through any outage, for the verified proof of a block's end.

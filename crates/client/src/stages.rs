@@ -137,7 +137,15 @@ impl Client {
         Ok(Some(match (proof.ending(), proof.place.timeline.clone()) {
             (Some(ending), timeline) => BlockStatus { timeline, ..BlockStatus::ruled(ending) },
             (None, Some(timeline)) if proof.place.pending == Some(id) => {
-                BlockStatus::pending(&proof.header, timeline, two_thirds)
+                let pending = BlockStatus::pending(&proof.header, timeline, two_thirds);
+                match self.memory().borrow().quick.get(&proof.header.chain) {
+                    // An older proof may show a sibling that has since been dropped.
+                    Some(tip) if tip.id == id => {
+                        let BlockStatus { timeline, .. } = pending;
+                        BlockStatus { timeline, ..BlockStatus::new(&proof.header, Stage::Final) }
+                    }
+                    _ => pending,
+                }
             }
             _ if is_closed => {
                 self.0.has_moved.send_replace(true);

@@ -9,7 +9,8 @@ use crate::{
     describes, draft,
 };
 use lattice_protocol::{
-    BlockId, ChainInfo, ChainName, Header, Line, Proof, SignedHeader, SigningKey, Tip, ValidatorSet,
+    AnyProof, BlockId, ChainInfo, ChainName, Header, Line, SignedHeader, SigningKey, Tip,
+    ValidatorSet,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,13 +101,13 @@ impl Client {
         key: &SigningKey,
         draft: &Draft,
         on_progress: impl Fn(Progress),
-    ) -> Result<Proof, Undelivered> {
+    ) -> Result<AnyProof, Undelivered> {
         let (mut client, mut draft) = (self.clone(), draft.clone());
         loop {
             let chain = &draft.header.body.chain;
             let mut crossing = tokio::select! {
                 ending = client.deliver(&draft, &on_progress) => return match ending {
-                    Err(Undelivered::Twin(proof)) => Ok(*proof),
+                    Err(Undelivered::Twin(proof)) => Ok(AnyProof::Ruled(*proof)),
                     ending => ending,
                 },
                 crossing = async { client.wait_successor().await.wait_arrival(chain).await } => crossing,

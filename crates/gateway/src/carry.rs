@@ -68,7 +68,7 @@ impl Gateway {
     async fn deliver(&self, draft: &Draft) -> Result<Proof, Undelivered> {
         let header = &draft.header.body;
         loop {
-            let ending = self.client.deliver(draft, |progress| match progress {
+            let ending = self.client.deliver_ruled(draft, |progress| match progress {
                 Progress::Accepted(_) => {
                     tracing::debug!(target: "lattice::block", block = %header.id(), "handed in");
                 }

@@ -21,6 +21,8 @@ let example = null;
 let settled = null;
 /** The id of the block that is shown. */
 let shown = null;
+/** The number of the validator that serves this page. */
+let validator = null;
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
@@ -61,6 +63,7 @@ async function refreshNetwork() {
     return drawHealth("no answer, retrying", "invalid");
   }
   document.body.classList.remove("stale");
+  validator = view.validator;
   const network = view.genesis.slice(0, 8);
   byId("source").textContent = `network ${network}, as validator ${view.validator} sees it`;
   if (view.height > 0 && view.lag_ms > STALLED_MS) {
@@ -86,9 +89,11 @@ async function refreshBlock() {
   try {
     const { id, isFixed } = await blockAt(place, get);
     const status = await get(`v1/blocks/${id}?hint=true`);
-    if (isFixed && ["final", "invalid"].includes(status.stage)) settled = place;
+    if (isFixed && validator !== null && ["final", "invalid"].includes(status.stage)) settled = place;
     shown = id;
-    drawBlock(status);
+    // Only its backers keep that. To ask for a pending block's would have the whole network sign.
+    const mayHaveOne = status.stage === "final" && status.timeline?.backers.includes(validator);
+    drawBlock(status, mayHaveOne && (await get(`v1/blocks/${id}/quick-proof`).catch(() => null)));
   } catch (error) {
     drawNoBlock(error.message);
     // Looking for an unknown block makes the validator ask its peers.

@@ -142,6 +142,9 @@ pub struct Sent {
     pub saved_ms: Option<u64>,
     /// When the producer had verified its finality proof.
     pub final_ms: Option<u64>,
+    /// That was a quick proof, so the relay chain had yet to rule on it.
+    #[serde(default)]
+    pub is_quick: bool,
     pub fetch: Option<Fetch>,
     /// Why it was last turned down.
     pub refusal: Option<String>,

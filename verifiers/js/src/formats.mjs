@@ -27,6 +27,7 @@ import {
 /** @typedef {Value<typeof link>} Link */
 /** @typedef {Value<typeof closing>} Closing */
 /** @typedef {Value<typeof proof>} Proof */
+/** @typedef {Value<typeof quickProof>} QuickProof */
 /** @typedef {Value<typeof member>} Member */
 /** @typedef {Value<typeof genesis>} Genesis */
 
@@ -139,6 +140,17 @@ export const proof = struct({
   seal,
   links: unhashed(omitted(list(link), [])),
   anchor: unhashed(omitted(option(anchor), null)),
+});
+
+export const QUICK_VERSION = 3;
+
+export const quickProof = struct({
+  version: u8,
+  genesis: hash,
+  header,
+  signers: blob,
+  signature: blsSignature,
+  links: omitted(list(link), []),
 });
 
 const limits = struct({ fuel: u64, memory_bytes: u64, bundle_bytes: u32 }, OPEN);

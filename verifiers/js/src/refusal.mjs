@@ -11,7 +11,7 @@ const REASONS = {
   "not-anchored": "the proof's anchor does not lead from its block to a later epoch",
   "other-block": "the proof is of another block",
   "broken-chain": "the relay headers do not form a chain",
-  "not-finalized": "no quorum of this genesis finalized the relay header",
+  "not-finalized": "no quorum of this genesis finalized the relay header, or signed the quick proof",
   "not-ruled": "the relay header does not hold this ruling",
   "not-final": "the proof is genuine, but does not say that the block is final",
 };

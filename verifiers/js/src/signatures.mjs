@@ -1,4 +1,4 @@
-// BLS signatures: a quorum's on a relay header, and each validator's on its own key.
+// BLS signatures: a quorum's on a relay header or a block, and each validator's on its own key.
 
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
@@ -11,7 +11,7 @@ import { digest } from "./codec.mjs";
 /** @typedef {typeof bls.G2.Point.BASE} G2 */
 
 const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const POSSESSION_TAG = "LATTICE-RELAY-V1_BLS12381G1_XMD:SHA-256_SSWU_RO_";
+const OWN_TAG = "LATTICE-RELAY-V1_BLS12381G1_XMD:SHA-256_SSWU_RO_";
 
 /** The shortest LEB128 of a number below 2⁶⁴. */
 const VARINT = "(?:00|(?:[89a-f].){0,8}(?!00)[0-7].|(?:[89a-f].){9}01)";
@@ -68,29 +68,55 @@ function signs(signature, signed) {
 }
 
 /**
+ * Whether `signature` is the sum of a quorum's on `message`. `bitmap` names them.
+ * @param {{keys: Keys, keyring: Keyring}} epoch
+ * @param {{bitmap: string, signature: string}} sum
+ * @param {Uint8Array} message
+ * @param {string} tag
+ * @returns {boolean}
+ */
+function isOfAQuorum({ keys, keyring }, { bitmap, signature }, message, tag) {
+  if (bitmap.length > 2 * Math.ceil(keys.length / 8)) return false;
+  const bits = bytesToNumberLE(hexToBytes(bitmap));
+  if (bits >> BigInt(keys.length)) return false;
+  const signers = [...keys.keys()].filter((index) => (bits >> BigInt(index)) & 1n);
+  if (signers.length < keys.length - Math.floor((keys.length - 1) / 3) || repeatsAKey(keys)) return false;
+  try {
+    const points = keys.map((it) => keyring.voting(it));
+    const g2 = signers.reduce((sum, index) => sum.add(points[index]), bls.G2.Point.ZERO);
+    return signs(bls.G1.Point.fromHex(signature), [{ g1: bls.shortSignatures.hash(message, tag), g2 }]);
+  } catch {
+    // A point is zero, or outside its group.
+    return false;
+  }
+}
+
+/**
  * Whether a quorum of the epoch finalized the relay header with this hash.
  * @param {{hash: string, keys: Keys, keyring: Keyring}} epoch
  * @param {string} finalization
  * @param {string} relayHash
  * @returns {boolean}
  */
-export function finalizes({ hash, keys, keyring }, finalization, relayHash) {
+export function finalizes(epoch, finalization, relayHash) {
   const [, proposal, payload, size, bitmap, signature] = FINALIZATION.exec(finalization) ?? [];
-  if (payload !== relayHash || BigInt(`0x${size}`) !== BigInt(keys.length)) return false;
-  const bits = bytesToNumberLE(hexToBytes(bitmap));
-  if (bitmap.length !== 2 * Math.ceil(keys.length / 8) || bits >> BigInt(keys.length)) return false;
-  const signers = [...keys.keys()].filter((index) => (bits >> BigInt(index)) & 1n);
-  if (signers.length < keys.length - Math.floor((keys.length - 1) / 3) || repeatsAKey(keys)) return false;
-  const namespace = concatBytes(utf8ToBytes("lattice-relay"), hexToBytes(hash), utf8ToBytes("_FINALIZE"));
+  if (payload !== relayHash || BigInt(`0x${size}`) !== BigInt(epoch.keys.length)) return false;
+  if (bitmap.length !== 2 * Math.ceil(epoch.keys.length / 8)) return false;
+  const namespace = concatBytes(utf8ToBytes("lattice-relay"), hexToBytes(epoch.hash), utf8ToBytes("_FINALIZE"));
   const message = concatBytes(Uint8Array.of(namespace.length), namespace, hexToBytes(proposal));
-  try {
-    const points = keys.map((it) => keyring.voting(it));
-    const g2 = signers.reduce((sum, index) => sum.add(points[index]), bls.G2.Point.ZERO);
-    return signs(bls.G1.Point.fromHex(signature), [{ g1: bls.shortSignatures.hash(message, VOTE_TAG), g2 }]);
-  } catch {
-    // A point is zero, or outside its group.
-    return false;
-  }
+  return isOfAQuorum(epoch, { bitmap, signature }, message, VOTE_TAG);
+}
+
+/**
+ * Whether a quorum of the epoch has given the block with this id its quick votes.
+ * @param {{hash: string, keys: Keys, keyring: Keyring}} epoch
+ * @param {{signers: string, signature: string}} proof
+ * @param {string} id
+ * @returns {boolean}
+ */
+export function callsFinal(epoch, { signers, signature }, id) {
+  const message = hexToBytes(digest("quick vote", epoch.hash, id));
+  return !signers.endsWith("00") && isOfAQuorum(epoch, { bitmap: signers, signature }, message, OWN_TAG);
 }
 
 /**
@@ -106,7 +132,7 @@ export function holdTheirKeys(members, keyring) {
     const weight = bytesToNumberBE(randomBytes(8)) + 1n;
     const message = hexToBytes(digest("possession", member.identity, member.voting));
     sum = sum.add(bls.G1.Point.fromHex(member.possession).multiplyUnsafe(weight));
-    return { g1: bls.shortSignatures.hash(message, POSSESSION_TAG).multiplyUnsafe(weight), g2: keyring.voting(member) };
+    return { g1: bls.shortSignatures.hash(message, OWN_TAG).multiplyUnsafe(weight), g2: keyring.voting(member) };
   });
   return signs(sum, signed);
 }

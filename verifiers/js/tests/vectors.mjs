@@ -4,7 +4,8 @@ import { Refusal, readGenesis, verify } from "../src/index.mjs";
 
 // `read` gives the text of a file there. Each genesis is read once, so what it remembers is tested too.
 export async function play(read) {
-  const [cases, epochs, wrong] = [JSON.parse(await read("cases.json")), new Map(), []];
+  const lists = await Promise.all(["cases.json", "quick-cases.json"].map(read));
+  const [cases, epochs, wrong] = [lists.flatMap((it) => JSON.parse(it)), new Map(), []];
   const names = new Set(cases.flatMap((it) => [it.genesis, it.proof]));
   const files = new Map(await Promise.all([...names].map(async (name) => [name, await read(name)])));
   for (const { name, genesis, proof, edit = [0, 0, ""], trust_epoch: trustEpoch, block, refusal } of cases) {

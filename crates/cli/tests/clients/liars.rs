@@ -155,7 +155,7 @@ pub fn one_liar_in_four_decides_nothing(net: &Devnet, chain: &str) {
             let draft =
                 producer.draft(tip.unwrap_or(producer.origin), &format!("{lie:?}").to_lowercase());
             let delivered = producer.client().deliver(&draft, |_| ()).await;
-            assert_eq!(delivered.map(|proof| proof.ruling.block), Ok(draft.id()), "{lie:?}");
+            assert_eq!(delivered.map(|proof| proof.header().id()), Ok(draft.id()), "{lie:?}");
             tip = Some(draft.tip());
             // New clients, which have not yet learned whom to avoid.
             join_all((0..6).map(|_| reads_are_true(producer.client(), &draft))).await;

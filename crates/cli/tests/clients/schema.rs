@@ -76,6 +76,8 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                 let answer = get(server, &path);
                 let expected = match &**template {
                     "/v1/admission" => 400,
+                    // Only the block's backers have one, if somebody has waited for it.
+                    "/v1/blocks/{id}/quick-proof" if answer.status != 200 => 404,
                     "/v1/mailboxes/{root}" | "/v1/chains/{name}/arrived" => 410,
                     "/v1/untaken/{name}" | "/v1/untaken/{name}/copy" => 410,
                     "/v1/chains/{name}/untaken/{to}" | "/v1/change/estate/{key}" => 410,

@@ -3,13 +3,15 @@
 //! Backers' refusals are only the reason to ask: a group of ten may be all liars. An answer comes
 //! from a proof, from a check on this machine, or from `faulty + 1` validators.
 
-use super::{Ending, Undelivered};
+use super::Undelivered;
 use crate::{
     Client, Code, Draft, Error, RunError, Runner, begins_a_line, blocking, draft::describes,
 };
 use lattice_protocol::{
     Header, MAX_BUNDLE_BYTES, Proof, RulingKind, RunTime, TimedRules, Tip, ValidatorIndex,
 };
+
+type Ending = Result<Proof, Undelivered>;
 
 /// Refusals that follow from the chain's terms alone, so that only a chain update changes them.
 /// Nothing changes that of a block which has outlived its time or its letters' proofs.

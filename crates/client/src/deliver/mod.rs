@@ -8,7 +8,7 @@ mod lineage;
 pub(crate) use lineage::Lineage;
 
 use crate::{Client, Draft};
-use lattice_protocol::{BlockId, Candidate, Proof, ValidatorSet};
+use lattice_protocol::{AnyProof, BlockId, Candidate, Proof, ValidatorSet};
 use lineage::{Fate, Own};
 use tokio::time::Instant;
 
@@ -71,10 +71,11 @@ pub enum Undelivered {
     TooSlow(String),
 }
 
-type Ending = Result<Proof, Undelivered>;
+type Ending = Result<AnyProof, Undelivered>;
 
 impl Client {
-    /// Hands a block in and returns its verified finality proof, through any outage.
+    /// Hands a block in and returns its first verified finality proof, through any outage. That is nearly
+    /// always a quick one, and [`Client::wait_ruling`] then gives the other.
     ///
     /// Deliver a block's children while it is under way, through the same client. Delivering a block
     /// again is harmless. Dropping the future stops the effort, but the block may still become final.
@@ -82,7 +83,29 @@ impl Client {
         &self,
         draft: &Draft,
         on_progress: impl Fn(Progress),
+    ) -> Result<AnyProof, Undelivered> {
+        self.see_through(draft, true, on_progress).await
+    }
+
+    /// The same, for the relay chain's ruling, which letters and later epochs need. It spares the
+    /// network the quick proof.
+    pub async fn deliver_ruled(
+        &self,
+        draft: &Draft,
+        on_progress: impl Fn(Progress),
     ) -> Result<Proof, Undelivered> {
+        match self.see_through(draft, false, on_progress).await? {
+            AnyProof::Ruled(proof) => Ok(proof),
+            AnyProof::Quick(_) => unreachable!("no backer was asked for one"),
+        }
+    }
+
+    async fn see_through(
+        &self,
+        draft: &Draft,
+        wants_quick: bool,
+        on_progress: impl Fn(Progress),
+    ) -> Ending {
         let header = &draft.header.body;
         let (own, parent) = {
             let mut lineage = self.0.lineage.lock();
@@ -90,7 +113,9 @@ impl Client {
         };
         let ending = match self.malformed(draft) {
             Some(why) => Err(why),
-            None => driver::run(self, draft, &own, parent.subscribe(), on_progress).await,
+            None => {
+                driver::run(self, (draft, wants_quick), &own, parent.subscribe(), on_progress).await
+            }
         };
         own.reach(match &ending {
             Ok(_) | Err(Undelivered::Twin(_) | Undelivered::Undetermined(_)) => Fate::Unknown,

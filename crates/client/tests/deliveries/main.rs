@@ -4,6 +4,7 @@ mod expiry;
 mod network;
 mod polls;
 mod queues;
+mod quick;
 mod refusals;
 mod room;
 #[path = "../support/signing.rs"]

@@ -11,6 +11,12 @@ use tokio::{sync::mpsc, time::timeout};
 
 const QUESTIONS: usize = 9;
 
+/// These validators sign no quick proof, so any would be forged.
+fn is_ruled(truth: &Validators, proof: lattice_protocol::AnyProof) {
+    let lattice_protocol::AnyProof::Ruled(proof) = proof else { panic!("{proof:?}") };
+    is_true(truth, &proof);
+}
+
 fn is_true(truth: &Validators, proof: &Proof) {
     assert_eq!((&proof.header, proof.ruling), (&truth.proof.header, truth.proof.ruling));
 }
@@ -88,7 +94,7 @@ async fn deliveries_among_liars_report_only_the_truth() {
             timeout(Duration::from_millis(700), client.deliver(draft, progress)).await
         };
         for ending in futures::future::join_all(clients.into_iter().map(deliver)).await {
-            ending.into_iter().flatten().for_each(|proof| is_true(&validators, &proof));
+            ending.into_iter().flatten().for_each(|proof| is_ruled(&validators, proof));
             deliveries += 1;
         }
     }
@@ -96,7 +102,7 @@ async fn deliveries_among_liars_report_only_the_truth() {
     *validators.mood.lock() = Mood::Truthful;
     let proof =
         Client::new(validators.validator_set.clone()).deliver(draft, progress).await.unwrap();
-    is_true(&validators, &proof);
+    is_ruled(&validators, proof);
     assert_eq!(panics(), 0);
 }
 

@@ -81,3 +81,17 @@ async fn a_look_that_too_few_vouch_for_is_made_by_a_nonce() {
     let told = client.vouched_chain(&chain(0), Some(proven(&PROOFS[0]))).await;
     assert_eq!(told, Ok(proven(&PROOFS[1])));
 }
+
+/// The relay chain has not ruled on it yet, so a current look shows it only as included.
+#[tokio::test(start_paused = true)]
+async fn no_read_goes_back_behind_a_quick_proof() {
+    let (client, proven) = (client(None, 2 * LIARS), PROOFS[1].chain.included);
+    client.memory().send_modify(|it| _ = it.note_quick(&chain(0), proven));
+    assert!(client.vouched_chain(&chain(0), None).await.is_ok());
+    assert_eq!(client.polling().certain_chain(&chain(0)).await.unwrap().finalized, proven);
+
+    let lost = NETWORK.draft(proven, 8).tip();
+    client.memory().send_modify(|it| _ = it.note_quick(&chain(0), lost));
+    let refusal = client.vouched_chain(&chain(0), None).await.unwrap_err();
+    assert!(refusal.to_string().contains("the validators lack block 2"), "{refusal}");
+}

@@ -19,7 +19,7 @@ use crate::{
 };
 use lattice_client::{Client, Draft, Progress, Undelivered};
 use lattice_devnet::{Toy, Work};
-use lattice_protocol::{BlockId, Digest, Head, Proof, Registration, Tip};
+use lattice_protocol::{AnyProof, BlockId, Digest, Head, Registration, Tip};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -125,6 +125,7 @@ impl Producer {
             accepted_ms: None,
             saved_ms: None,
             final_ms: None,
+            is_quick: false,
             fetch: None,
             refusal: None,
         });
@@ -157,9 +158,11 @@ impl Producer {
     }
 
     /// Ends the block's wait. A client has verified the proof, but the audit takes nobody's word.
-    fn verify(&self, id: BlockId, proof: &Proof) {
+    fn verify(&self, id: BlockId, proof: &AnyProof) {
         match proof.verify(&self.stage.net.validator_set) {
-            Ok(proven) if proven == id => self.update(id, |sent, now| sent.final_ms = Some(now)),
+            Ok(proven) if proven == id => self.update(id, |sent, now| {
+                (sent.final_ms, sent.is_quick) = (Some(now), matches!(proof, AnyProof::Quick(_)));
+            }),
             other => self.stage.net.mishap(format!("the client took {other:?} as proof of {id}")),
         }
     }

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lattice_devnet::Work;
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{BlockId, Proof};
+use lattice_protocol::{AnyProof, BlockId, Proof};
 use reqwest::RequestBuilder;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::{sync::watch, task::JoinSet, time::sleep};
@@ -75,7 +75,7 @@ impl Poster {
         drop(work);
         let get = |what| self.http().get(format!("{}/v1/blocks/{id}/{what}", self.url));
         let proof = insist(|| get("proof"), |body| Ok(serde_json::from_slice::<Proof>(&body)?));
-        self.producer.verify(id, &proof.await);
+        self.producer.verify(id, &AnyProof::Ruled(proof.await));
         fetch(&self.producer, id, turn, insist(|| get("bundle"), Ok)).await;
     }
 

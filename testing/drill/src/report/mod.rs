@@ -87,6 +87,8 @@ impl Serialize for Figure {
 pub struct Blocks {
     pub due: usize,
     pub r#final: usize,
+    /// Of those, the ones whose wait ended with a quick proof.
+    pub quick: usize,
     pub invalid_included: usize,
     pub invalid_final: usize,
     /// Saved blocks of any producer that came back byte for byte.

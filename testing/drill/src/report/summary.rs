@@ -92,7 +92,13 @@ impl Report {
             wait.p50, wait.p99, wait.worst_chain_p99, self.scored_from_s, wait.max
         );
         let mut rows = vec![
-            ("blocks", format!("{} of {} final", blocks.r#final, blocks.due)),
+            (
+                "blocks",
+                format!(
+                    "{} of {} final, {} by a quick proof",
+                    blocks.r#final, blocks.due, blocks.quick
+                ),
+            ),
             ("wait", waits),
             ("accepted", accepted),
             ("service", service),

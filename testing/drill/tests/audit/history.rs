@@ -133,6 +133,7 @@ pub fn record() -> HostRecord {
         accepted_ms: Some(nth * 6000 + 50),
         saved_ms: Some(nth * 6000 + 100),
         final_ms: (nth < 2).then_some(nth * 7000 + 2000),
+        is_quick: false,
         fetch: None,
         refusal: None,
     };

@@ -136,6 +136,8 @@ fn validators_must_agree() {
     caught("final, which the log does not", |r| r.views[0].finals.push(r.sent[2].id));
     caught("disabled, which the log does not", |r| r.log.disabled.clear());
     caught("was proven final", |r| r.log.blocks[0].end = Some((RulingKind::Orphaned, 0)));
+    // A quick proof comes before the ruling, which must still follow.
+    caught("was proven final", |r| (r.sent[0].is_quick, r.log.blocks[0].end) = (true, None));
     caught("a defect", |r| r.log.defects.push("a defect".into()));
 }
 
