@@ -4,7 +4,8 @@ use crate::{certificate::Certificate, replay};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockId, ChainName, Closing, Digest, Proof, RelayHeader, ValidatorIndex, ValidatorSet, encode,
+    BlockId, BlsSignature, Certified, ChainName, Closing, Digest, Header, Proof, QuickProof,
+    RelayHeader, Signers, ValidatorIndex, ValidatorSet, encode, format,
 };
 use lattice_relay::{Offence, ProvenOffence};
 use std::{
@@ -25,6 +26,10 @@ pub enum Item {
     Offence(Box<(Offence, Proof)>),
     /// The epoch has closed already, for the successor with this hash.
     Closing(Digest, Closing),
+    /// A quick proof of this epoch.
+    Quick(Box<Header>, Signers, BlsSignature),
+    /// From the record of a quick vote.
+    Certified(Box<Certified>),
 }
 
 /// An epoch's hash, and one of its validators.
@@ -46,6 +51,12 @@ impl Block {
 
     fn item(&self) -> Item {
         Item::Block([&encode(&self.header)[..], &self.entries].concat().into())
+    }
+}
+
+impl From<QuickProof> for Item {
+    fn from(QuickProof { header, signers, signature, .. }: QuickProof) -> Self {
+        Self::Quick(header.into(), signers, signature)
     }
 }
 
@@ -71,12 +82,27 @@ pub struct Evidence {
     pub proven: BTreeMap<BlockId, Proof>,
     pub offences: BTreeMap<Offender, ProvenOffence>,
     pub closing: Option<(Digest, Closing)>,
+    pub quick: BTreeMap<BlockId, QuickProof>,
+    /// Unchecked, since more relay blocks may yet make sense of them.
+    pub certified: BTreeMap<Digest, Certified>,
 }
 
 impl Evidence {
     pub fn new(old: Arc<ValidatorSet>) -> Self {
         let (snapshot, certificates, blocks, proofs, proven, offences) = Default::default();
-        Self { old, snapshot, certificates, blocks, proofs, proven, offences, closing: None }
+        let (closing, quick, certified) = Default::default();
+        Self {
+            old,
+            snapshot,
+            certificates,
+            blocks,
+            proofs,
+            proven,
+            offences,
+            closing,
+            quick,
+            certified,
+        }
     }
 
     /// The height, the view and the digest of the state that a replay begins with.
@@ -118,6 +144,18 @@ impl Evidence {
                     self.offences.insert(key, ProvenOffence { offence, proof });
                 }
             }
+            Item::Quick(header, signers, signature) => {
+                let (version, genesis, links) =
+                    (format::QUICK_PROOF.version, self.old.hash(), Vec::new());
+                let proof =
+                    QuickProof { version, genesis, header: *header, signers, signature, links };
+                if !self.quick.contains_key(&proof.header.id())
+                    && let Ok(block) = proof.verify(&self.old)
+                {
+                    self.quick.insert(block, proof);
+                }
+            }
+            Item::Certified(it) => _ = self.certified.insert(Digest::of("certified", &it), *it),
             Item::Closing(successor, closing) => {
                 if self.closing.is_none() && closing.verify(&self.old, successor).is_ok() {
                     self.closing = Some((successor, closing));
@@ -182,6 +220,12 @@ impl Evidence {
         items.extend(self.proofs.values().map(|proof| Item::Proof(proof.clone().into())));
         let offences = self.offences.values().map(|it| (it.offence.clone(), it.proof.clone()));
         items.extend(offences.map(|both| Item::Offence(both.into())));
+        items.extend(self.unruled().cloned().map(Item::from));
+        let replayed = (!self.certified.is_empty()).then(|| self.replay().ok()).flatten();
+        if let Some(state) = replayed.as_ref().and_then(|it| it.state.current()) {
+            let certified = self.certified(state).into_values().cloned();
+            items.extend(certified.map(|it| Item::Certified(it.into())));
+        }
         items.extend(self.closing.clone().map(|(successor, it)| Item::Closing(successor, it)));
         items
     }

@@ -4,7 +4,7 @@
 //! | module | job |
 //! |---|---|
 //! | `disk`, `frozen` | Read a validator's folder, and the formats of versions 1 to 3 |
-//! | `evidence`, `replay`, `successor`, `account` | Work out the successor from what is known |
+//! | `evidence`, `replay`, `successor`, `promised`, `account` | Work out the successor from what is known |
 //! | `exchange`, `reports`, `meeting` | Agree on it through a shared folder |
 //! | `join`, `estate` | One operator's part, and what its new validator inherits |
 //! | `teams`, `export`, `gateway` | A team's proofs, archive and gateway |
@@ -20,6 +20,7 @@ mod frozen;
 mod gateway;
 mod join;
 mod meeting;
+mod promised;
 mod replay;
 mod reports;
 mod successor;

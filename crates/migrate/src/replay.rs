@@ -51,6 +51,11 @@ pub trait Replay {
 
     fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)>;
 
+    /// `None` in the versions that have no quick proofs.
+    fn current(&self) -> Option<&State> {
+        None
+    }
+
     /// Makes a block its chain's final tip, whose relay block is lost. If the rules that it names are
     /// lost too, this suspends the chain, and gives false. A chain whose registration is lost becomes
     /// the registrar's.
@@ -101,6 +106,10 @@ impl Replay for State {
 
     fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)> {
         self.chain(chain).map(|it| (it.finalized.number, it.finalized.id))
+    }
+
+    fn current(&self) -> Option<&State> {
+        Some(self)
     }
 
     fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool {

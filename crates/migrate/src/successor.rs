@@ -8,8 +8,8 @@ use crate::{
 use anyhow::{Context, ensure};
 use lattice_protocol::{
     Awaited, BlockId, ChainName, Closing, Digest, FinalityCertificate, Finalization, Genesis,
-    Handover, Header, Location, Machines, Opening, Params, Proof, RelayHeader, Ruling, Signed,
-    Succession, ValidatorSet, format, merkle::Tree,
+    Handover, Header, Location, Machines, Opening, Params, Proof, RelayHeader, Ruling, RulingKind,
+    Signed, Succession, ValidatorSet, format, merkle::Tree,
 };
 use lattice_relay::{Offence, State};
 use std::{collections::BTreeMap, sync::Arc};
@@ -29,13 +29,52 @@ pub struct Successor {
     pub locations: Vec<Signed<Location>>,
 }
 
-/// A block that the replay has made final.
-struct Final {
-    header: Header,
-    ruling: Ruling,
+/// A block that the closing rules final.
+pub struct Final {
+    pub header: Header,
+    pub ruling: Ruling,
     ruled_ms: u64,
     /// Otherwise its relay block is only notarized.
-    is_sure: bool,
+    pub is_sure: bool,
+}
+
+/// The stopped epoch's state, on its way to the successor's.
+pub struct Revived {
+    pub state: Box<dyn Replay>,
+    pub finals: Vec<Final>,
+    leaps: BTreeMap<ChainName, u64>,
+    pub account: Account,
+}
+
+impl Revived {
+    /// Verdicts name only serials, so a ruling under a real one could make an honest voter look guilty.
+    /// It fits a double.
+    const NO_SERIAL: u64 = (1 << 53) - 1;
+
+    pub fn tip(&self, chain: &ChainName) -> (u64, BlockId) {
+        self.state.tip(chain).unwrap_or((0, BlockId::ZERO))
+    }
+
+    fn leap_to(&mut self, old: &ValidatorSet, header: &Header) {
+        let (chain, account) = (&header.chain, &mut self.account);
+        account.without_owner.extend(self.state.tip(chain).is_none().then(|| chain.clone()));
+        if !self.state.leap_to(old, header) && !account.without_rules.contains(chain) {
+            account.without_rules.push(chain.clone());
+        }
+    }
+
+    /// Makes a block final on which the relay chain has not ruled.
+    pub fn rule(&mut self, old: &ValidatorSet, header: &Header) {
+        self.leap_to(old, header);
+        let (block, serial) = (header.id(), Self::NO_SERIAL);
+        let ruling = Ruling { block, serial, kind: RulingKind::Final, dropped: 0 };
+        self.finals.push(Final {
+            header: header.clone(),
+            ruling,
+            ruled_ms: u64::MAX,
+            is_sure: true,
+        });
+    }
 }
 
 fn ruled_ms(proof: &Proof) -> u64 {
@@ -61,7 +100,7 @@ impl Evidence {
     }
 
     /// The state after [`Self::path`], and the blocks that it made final.
-    fn replay(&self) -> anyhow::Result<(Box<dyn Replay>, Vec<Final>)> {
+    pub fn replay(&self) -> anyhow::Result<Revived> {
         let mut state = match &self.snapshot {
             Some((_, bytes)) => replay::snapshot(&self.old, bytes)?.1,
             None => replay::genesis(&self.old)?,
@@ -80,25 +119,18 @@ impl Evidence {
                 is_sure,
             }));
         }
-        Ok((state, finals))
+        Ok(Revived { state, finals, leaps: BTreeMap::new(), account: Account::default() })
     }
 
     /// All that the state knows of offences, with or without the proofs.
     pub fn offenders(&self) -> anyhow::Result<Vec<Offence>> {
-        Ok(self.replay()?.0.heritage(&self.old, self.old.params().machines)?.offences)
+        Ok(self.replay()?.state.heritage(&self.old, self.old.params().machines)?.offences)
     }
 
-    /// Moves each tip to the block that a proof shows beyond it. Gives when those were ruled final.
-    fn leap(
-        &self,
-        state: &mut dyn Replay,
-        finals: &mut Vec<Final>,
-        account: &mut Account,
-    ) -> BTreeMap<ChainName, u64> {
-        let mut leaps = BTreeMap::new();
+    /// Moves each tip to the block that a proof shows beyond it.
+    fn leap(&self, revived: &mut Revived) {
         for proof @ Proof { header, .. } in self.own_proofs() {
-            let tip = state.tip(&header.chain);
-            let (number, id) = tip.unwrap_or((0, BlockId::ZERO));
+            let (number, id) = revived.tip(&header.chain);
             if header.number < number || header.id() == id {
                 continue;
             }
@@ -107,19 +139,18 @@ impl Evidence {
             let is_behind =
                 |it: &Final| it.header.number < header.number && it.ruled_ms <= ruled_ms(proof);
             let is_ancestor = |it: &Final| header.parent == id || it.is_sure && is_behind(it);
-            finals.retain(|it| it.header.chain != header.chain || is_ancestor(it));
-            account.without_owner.extend(tip.is_none().then(|| header.chain.clone()));
-            let is_known = state.leap_to(&self.old, header);
-            account.without_rules.extend((!is_known).then(|| header.chain.clone()));
-            leaps.insert(header.chain.clone(), ruled_ms(proof));
+            revived.finals.retain(|it| it.header.chain != header.chain || is_ancestor(it));
+            revived.leap_to(&self.old, header);
+            revived.leaps.insert(header.chain.clone(), ruled_ms(proof));
         }
-        leaps
     }
 
     pub fn successor(&self, machines: Machines) -> anyhow::Result<Successor> {
         ensure!(self.closing.is_none(), Closed);
-        let ((mut state, mut rulings), mut account) = (self.replay()?, Account::default());
-        let leaps = self.leap(&mut *state, &mut rulings, &mut account);
+        let mut revived = self.replay()?;
+        self.leap(&mut revived);
+        self.keep_promised(&mut revived);
+        let Revived { state, finals: rulings, leaps, mut account } = revived;
         let heritage = state.heritage(&self.old, machines)?;
 
         let last =
@@ -131,7 +162,9 @@ impl Evidence {
         let highest =
             |of: fn(&RelayHeader) -> u64| known.iter().map(|it| of(it)).max().unwrap_or(0);
         // No mailbox's time may fall.
-        let (height_known, time_ms) = (highest(|it| it.height), highest(|it| it.time_ms));
+        let mailed = rulings.iter().filter_map(|it| Some(it.header.mail.as_ref()?.time_ms));
+        let (height_known, time_ms) =
+            (highest(|it| it.height), mailed.fold(highest(|it| it.time_ms), u64::max));
         let genesis = self.genesis(&heritage, machines, (height_known, time_ms));
         // Each key signs once, so nobody may sign what could not start.
         State::genesis(&*ValidatorSet::new(genesis.clone())?).context(
@@ -154,7 +187,7 @@ impl Evidence {
         (account.height, account.highest_known) =
             (height, unconnected.fold(height_known, u64::max));
         let has_later = self.certificates.last_key_value().is_some_and(|(key, _)| key.0 > view);
-        account.lacks_relay_blocks = has_later || height_known > height;
+        account.lacks_relay_blocks |= has_later || height_known > height;
         account.tips = heritage.tips;
         Ok(Successor { genesis, closing, rulings, leaps, account, locations: heritage.locations })
     }
@@ -225,24 +258,32 @@ impl Successor {
     /// Whether the block of a finality proof can be its chain's tip or an ancestor of that. It is not
     /// if the proof came late, or if validators went on from backups and forked the chain.
     pub fn may_keep(&self, proof: &Proof) -> bool {
-        let Proof { header, ruling, .. } = proof;
-        let (number, id) =
-            self.account.tips.get(&header.chain).copied().unwrap_or((0, BlockId::ZERO));
+        self.may_keep_ruled_at(&proof.header, ruled_ms(proof))
+    }
+
+    fn may_keep_ruled_at(&self, header: &Header, ruled_ms: u64) -> bool {
+        let ((number, id), block) = (
+            self.account.tips.get(&header.chain).copied().unwrap_or((0, BlockId::ZERO)),
+            header.id(),
+        );
+        let own = || self.rulings.iter().filter(|it| it.header.chain == header.chain);
         let is_rival = |it: &Final| {
-            (&it.header.chain, it.header.number) == (&header.chain, header.number)
-                && it.ruling.block != ruling.block
+            it.header.number == header.number && it.ruling.block != block
+                || it.header.number == header.number + 1 && it.header.parent != block
         };
-        ruling.block == id
+        block == id
             || header.number < number
-                && self.leaps.get(&header.chain).is_none_or(|tips_ms| ruled_ms(proof) <= *tips_ms)
-                && !self.rulings.iter().any(is_rival)
+                && self.leaps.get(&header.chain).is_none_or(|tips_ms| ruled_ms <= *tips_ms)
+                && !own().any(is_rival)
     }
 
     /// Its account, with what `all` proves final and it does not keep.
     pub fn account_given(&self, all: &Evidence) -> Account {
-        let lost = all.proven.values().filter(|proof| !self.may_keep(proof));
+        let ruled = all.proven.values().map(|it| (&it.header, ruled_ms(it)));
+        let proven = ruled.chain(all.quick.values().map(|it| (&it.header, 0)));
+        let lost = proven.filter(|(header, ruled_ms)| !self.may_keep_ruled_at(header, *ruled_ms));
         Account {
-            reverted: lost.map(|proof| named(&proof.header)).collect(),
+            reverted: lost.map(|(header, _)| named(header)).collect(),
             ..self.account.clone()
         }
     }

@@ -11,9 +11,9 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_node::ceremony::{Agreement, Folder};
-use lattice_protocol::{ChainName, Proof, ValidatorIndex, ValidatorSet};
+use lattice_protocol::{AnyProof, ChainName, Proof, QuickProof, ValidatorIndex, ValidatorSet};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -68,18 +68,24 @@ pub fn hand_in(
         } else {
             let text =
                 lattice_files::read_text(source).with_context(|| format!("cannot read {shown}"))?;
-            let proof: Proof =
-                serde_json::from_str(&text).with_context(|| format!("{shown} is no proof"))?;
+            let proof = AnyProof::from_json(text.as_bytes())
+                .with_context(|| format!("{shown} is no proof"))?;
             proof.verify(&old).with_context(|| format!("{shown} proves nothing in this epoch"))?;
             found.push(proof);
         }
-        found.sort_by_key(|proof| std::cmp::Reverse(proof.header.number));
+        found.sort_by_key(|proof| std::cmp::Reverse(proof.header().number));
         found.iter().filter_map(|it| closing_in(it, &old)).try_for_each(|it| evidence.add(it))?;
-        found.into_iter().try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
+        found.into_iter().try_for_each(|proof| match proof {
+            AnyProof::Ruled(proof) => evidence.add(Item::Proof(proof.into())),
+            AnyProof::Quick(proof) => evidence.add(proof.into()),
+        })?;
     }
     evidence.proofs.retain(|(_, genesis), _| *genesis == old.hash());
+    let headers = evidence.proofs.values().map(|it| &it.header);
+    let headers = headers.chain(evidence.quick.values().map(|it| &it.header));
+    // Of each chain the map keeps the last, which is the highest.
     let numbers =
-        evidence.proofs.values().map(|it| (it.header.chain.clone(), it.header.number)).collect();
+        BTreeMap::from_iter(BTreeSet::from_iter(headers.map(|it| (it.chain.clone(), it.number))));
     let has_closed = evidence.closing.is_some();
     Exchange::new(evidence).post(&open(shared, &Revivers(old))?, &Default::default())?;
     ensure!(!has_closed, Closed);
@@ -87,15 +93,17 @@ pub fn hand_in(
 }
 
 /// A proof of a later epoch shows that `old` has closed, even if all its validators have forgotten that.
-fn closing_in(proof: &Proof, old: &ValidatorSet) -> Option<Item> {
-    let mut links = proof.links.iter().skip_while(|link| link.predecessor != old.hash());
+fn closing_in(proof: &AnyProof, old: &ValidatorSet) -> Option<Item> {
+    let (AnyProof::Ruled(Proof { genesis, links, .. })
+    | AnyProof::Quick(QuickProof { genesis, links, .. })) = proof;
+    let mut links = links.iter().skip_while(|link| link.predecessor != old.hash());
     let closing = links.next()?.closing.clone()?;
-    Some(Item::Closing(links.next().map_or(proof.genesis, |next| next.predecessor), closing))
+    Some(Item::Closing(links.next().map_or(*genesis, |next| next.predecessor), closing))
 }
 
 /// Gateways keep proofs in their own files, in archives and in letters. They prove themselves, so this
 /// tries every file in each of those forms.
-fn search(folder: &Path, found: &mut Vec<Proof>) -> anyhow::Result<()> {
+fn search(folder: &Path, found: &mut Vec<AnyProof>) -> anyhow::Result<()> {
     let mut paths = files_in(folder)?;
     paths.retain(|it| {
         !it.is_symlink() && !["blocks", "queue", "dead"].iter().any(|name| it.ends_with(name))
@@ -113,8 +121,9 @@ fn search(folder: &Path, found: &mut Vec<Proof>) -> anyhow::Result<()> {
         let file =
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let bytes = unsealed(&file).unwrap_or(&file);
-        found.extend(serde_json::from_slice::<Proof>(bytes));
-        found.extend(crate::gateway::proofs_in_letters(bytes));
+        found.extend(serde_json::from_slice(bytes).map(AnyProof::Ruled));
+        found.extend(serde_json::from_slice(bytes).map(AnyProof::Quick));
+        found.extend(crate::gateway::proofs_in_letters(bytes).into_iter().map(AnyProof::Ruled));
     }
     Ok(())
 }

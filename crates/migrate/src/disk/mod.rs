@@ -154,6 +154,9 @@ impl DataFolder {
         }
         self.add_relay_blocks(&mut evidence)?;
         self.add_rulings(&mut evidence, progress)?;
+        self.store("quick-votes")?.read_all(|_, record| {
+            decode(&record).map_or(Ok(()), |certified| evidence.add(Item::Certified(certified)))
+        })?;
         Ok(evidence)
     }
 

@@ -4,6 +4,7 @@
 
 mod folders;
 mod liars;
+mod promised;
 
 use crate::{
     Progress, certificate::ClosingVote, disk::DataFolder, evidence::Evidence, successor::Successor,

@@ -1,10 +1,21 @@
 //! R23: what the successor of a stopped epoch takes from its last state.
 
 use super::record;
-use crate::{Chain, Registered, State, shared::Shared};
+use crate::{Chain, Pending, Registered, State, shared::Shared};
 use bytes::Bytes;
-use lattice_protocol::{Awaited, Header, Limits, Registration, Reservation, Rules, ValidatorSet};
+use lattice_protocol::{
+    Awaited, Certified, Header, Limits, Registration, Reservation, Rules, ValidatorSet,
+};
 use std::sync::Arc;
+
+impl Pending {
+    /// Whether an honest validator has found it invalid.
+    pub fn is_refuted(&self, validator_set: &ValidatorSet) -> bool {
+        self.dispute
+            .as_ref()
+            .is_some_and(|it| it.invalid.len() > validator_set.thresholds().faulty())
+    }
+}
 
 impl State {
     /// What an opening awaits, with the chains as they are now. Pending blocks stay behind.
@@ -19,6 +30,13 @@ impl State {
             links: validator_set.links_with(self.closing()),
         };
         (awaited, records)
+    }
+
+    /// Whether this has approved a pending block at some time. A quick proof may rest on it, even if
+    /// one of its signers has been disabled since.
+    pub fn was_certified(&self, validator_set: &ValidatorSet, certified: &Certified) -> bool {
+        let before = Self { disabled: Default::default(), ..self.clone() };
+        before.check_certificate(validator_set, certified).is_ok()
     }
 
     /// Makes a block with a finality proof its chain's tip, though its relay block is lost. Afterwards
