@@ -61,11 +61,12 @@ An old program reads no note, and its data must not change. But it cannot start 
 
 ## Figures
 
-Real processes on four cores of a busy machine, one run each.
+Real processes on a busy machine, one run each, and on four cores unless it says otherwise.
 
 | what | result |
 |---|---|
 | Three of seven rolled back, 100 ms apart, with gateways that nobody tells | A new block was final within 4 s of the validators' start, and the backlog within 5 s. None of 370 answers broke a promise |
+| Forty of 100 wiped under load, on ten cores | The meeting and the copies took 10.9 s. All 128 blocks are final once, and 396 proofs verify |
 | Networks of versions 1, 2 and 3, killed with queues, one disk lost | 150, 81 and 138 blocks final once each. All 611 proofs verify with the first genesis |
 
 ## What is left
