@@ -1,10 +1,12 @@
 //! The node's blocks. Each is first *built*, then *shown* as `latest` once the gateway has run the
 //! rules on it, and then *final*. A block's number is the same on the relay.
 
+mod first;
 mod log;
 mod mined;
 mod open;
 
+pub use first::First;
 pub use mined::Mined;
 pub use open::found;
 

@@ -1,7 +1,7 @@
 //! Founds a data directory, and resumes from one.
 
 use super::log::{FORMAT, Log, MARKS, Marks, ORIGIN, Origin};
-use super::{Chain, Line, Tips};
+use super::{Chain, First, Line, Tips};
 use crate::{block, pool::Pool, wait};
 use anyhow::{Context, Result, ensure};
 use ethrex_common::H256;
@@ -22,8 +22,8 @@ fn open_store(folder: &Path) -> Result<Store> {
 pub fn found(data: &Path, genesis: Genesis) -> Result<H256> {
     lattice_files::make_folder(data)?;
     let log = Log::open(&data.join("blocks"))?;
-    let origin =
-        Origin { format: FORMAT, hash: genesis.get_block().hash(), config: genesis.config };
+    let first = First::new(genesis);
+    let origin = Origin { format: FORMAT, hash: first.block.hash(), config: first.config };
     if let Some(Origin { hash, .. }) = log.get(ORIGIN)? {
         ensure!(hash == origin.hash, "{} holds another chain", data.display());
     } else {
@@ -38,7 +38,7 @@ pub fn found(data: &Path, genesis: Genesis) -> Result<H256> {
             std::fs::remove_dir_all(&unfinished)?;
         }
         let mut store = open_store(&unfinished)?;
-        wait(store.add_initial_state(genesis))?;
+        first.write(&mut store)?;
         wait(store.shutdown())?;
         drop(store);
         std::fs::rename(&unfinished, &state)?;

@@ -11,7 +11,8 @@ use ethrex_storage::{EngineType, Store};
 fn found(genesis: Genesis) -> (Store, BlockHeader) {
     let mut store = Store::new("", EngineType::InMemory).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    runtime.block_on(store.add_initial_state(genesis)).unwrap();
+    let _context = runtime.enter();
+    lattice_evm::chain::First::new(genesis).write(&mut store).unwrap();
     let header = store.get_block_header(0).unwrap().unwrap();
     (store, header)
 }
