@@ -78,7 +78,7 @@ test("bad requests", async (t) => {
   await t.test("an old balance is right, or an error", async () => {
     const to = viem.pad("0x1234", { size: 20 });
     const paid = [];
-    while (paid.length < 135) {
+    while (paid.length < 140) {
       const hash = await net.send(3, { nonce: paid.length, to, value: 1n });
       paid.push((await until("a receipt", () => net.ask("eth_getTransactionReceipt", hash))).blockNumber);
     }
@@ -86,9 +86,15 @@ test("bad requests", async (t) => {
     for (const [at, answer] of answers.entries()) assert(answer === at + 1 || /pruned/.test(answer), `${answer} at ${at}`);
     assert.match(answers[0], /pruned/);
     assert.equal(answers[40], 41);
-    for (const [method, ...params] of [["eth_getProof", to, []], ["eth_call", { to }], ["eth_getCode", to], ["eth_getStorageAt", to, "0x0"], ["debug_traceBlockByNumber"]]) {
+    for (const [method, ...params] of [["eth_getProof", to, []], ["eth_call", { to }], ["eth_getCode", to], ["eth_getStorageAt", to, "0x0"]]) {
       await assert.rejects(net.ask(method, ...params, paid[0]), /pruned/);
     }
+    const before = async (block) => Number((await net.ask("debug_traceBlockByNumber", block, { tracer: "prestateTracer" }))[0].result[to].balance);
+    await assert.rejects(before(paid[0]), /pruned/);
+    assert.equal(await before(paid[139]), 139);
+    const [receipt] = await net.ask("eth_getBlockReceipts", paid[0]);
+    assert.deepEqual(await net.ask("eth_getTransactionReceipt", receipt.transactionHash), receipt);
+    assert.equal((await net.ask("eth_getBlockByHash", receipt.blockHash, true)).transactions[0].to, to);
   });
 });
 

@@ -3,6 +3,7 @@
 pub mod cost;
 pub mod state;
 
+use crate::store::{Layer, Store};
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use cost::{Cost, Metered};
@@ -14,7 +15,6 @@ use ethrex_common::types::{
 use ethrex_common::{Address, validation::validate_block_pre_execution};
 use ethrex_crypto::NativeCrypto;
 use ethrex_rlp::encode::RLPEncode;
-use ethrex_storage::{AccountUpdatesList, Store};
 use ethrex_vm::{Evm, EvmError};
 use rayon::prelude::*;
 use state::State;
@@ -93,7 +93,7 @@ pub struct Draft {
 pub struct Sealed {
     pub block: Block,
     pub receipts: Vec<Receipt>,
-    pub writes: AccountUpdatesList,
+    pub layer: Layer,
     /// Of each account that has changed. A delegation raises one that has sent nothing.
     pub nonces: Vec<(Address, u64)>,
     /// The block and its witness, as the rules take them.
@@ -145,13 +145,18 @@ impl Draft {
         let changes = vm.get_state_transitions()?;
         let nonces = changes.iter().filter_map(|it| Some((it.address, it.info.as_ref()?.nonce)));
         let nonces = nonces.collect();
-        let writes = state.update(changes)?;
-        let (receipts_root, logs_bloom) =
-            compute_receipts_root_and_logs_bloom(&receipts, &NativeCrypto);
+        let (updated, ((receipts_root, logs_bloom), transactions_root)) = rayon::join(
+            || state.update(changes),
+            || {
+                let logs = compute_receipts_root_and_logs_bloom(&receipts, &NativeCrypto);
+                (logs, compute_transactions_root(&transactions, &NativeCrypto))
+            },
+        );
+        let (state_root, layer) = updated?;
         let header = BlockHeader {
             hash: Default::default(),
-            state_root: writes.state_trie_hash,
-            transactions_root: compute_transactions_root(&transactions, &NativeCrypto),
+            state_root,
+            transactions_root,
             withdrawals_root: Some(compute_withdrawals_root(&withdrawals, &NativeCrypto)),
             requests_hash: self.header.requests_hash.map(|_| compute_requests_hash(&requests)),
             gas_used: self.gas_used,
@@ -162,8 +167,8 @@ impl Draft {
         let contents = BlockBody { transactions, ommers: vec![], withdrawals: Some(withdrawals) };
         let block = Block::new(header, contents);
         let mut body = block.encode_to_vec();
-        state.write_witness(&mut body);
-        Ok(Sealed { block, receipts, writes, nonces, body: body.into() })
+        state.write_witness(&mut body)?;
+        Ok(Sealed { block, receipts, layer, nonces, body: body.into() })
     }
 }
 
@@ -172,8 +177,7 @@ pub fn rerun(store: &Store, parent: &BlockHeader, block: &Block) -> Result<Seale
     // ethrex demands a later second, but several of our blocks share one. The clone keeps its hash.
     _ = parent.hash();
     let earlier = BlockHeader { timestamp: parent.timestamp.saturating_sub(1), ..parent.clone() };
-    let config = store.get_chain_config();
-    validate_block_pre_execution(block, &earlier, &config, ELASTICITY_MULTIPLIER)?;
+    validate_block_pre_execution(block, &earlier, &store.config, ELASTICITY_MULTIPLIER)?;
     ensure!(block.header.gas_limit < 1 << 63, "its gas limit is out of range");
     let BlockBody { transactions, ommers, withdrawals } = &block.body;
     let (Some(withdrawals), []) = (withdrawals, &ommers[..]) else { bail!("it is of an old fork") };

@@ -11,25 +11,18 @@ pub use mined::Mined;
 pub use open::found;
 
 use crate::block::{Sealed, state::State};
-use crate::{pool::Pool, wait};
+use crate::{pool::Pool, store::Store};
 use anyhow::Result;
 use bytes::Bytes;
 use ethrex_common::H256;
 use ethrex_common::types::{Block, BlockHeader};
-use ethrex_storage::{Store, UpdateBatch};
 use lattice_protocol::BlockId;
 use log::{Log, MARKS, Marks};
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex};
 use std::{collections::VecDeque, sync::Arc};
 
-/// The most blocks that may wait for finality. ethrex writes a state for good 128 blocks later.
+/// The most blocks that may wait for finality.
 pub const MAX_PENDING: usize = 64;
-/// The states of so many blocks stay readable,
-const KEPT_BLOCKS: usize = 120;
-/// unless they have more gas than this, since a restart must run them again,
-const KEPT_GAS: u64 = 800_000_000;
-/// but always those of so many final blocks.
-const KEPT_FINAL_BLOCKS: u64 = 8;
 
 pub struct Chain {
     pub store: Store,
@@ -40,18 +33,17 @@ pub struct Chain {
     /// Tells of each change of `line`.
     pub changed: Condvar,
     pub tips: tokio::sync::watch::Sender<Tips>,
-    /// While a reader holds it, no shown block is rolled back. It must not take `line`.
-    pub steady: RwLock<()>,
-    recent: Mutex<VecDeque<Arc<Mined>>>,
+    cached: Mutex<VecDeque<Arc<Mined>>>,
+    dropped: Mutex<VecDeque<Arc<Mined>>>,
 }
 
-/// What clients may see. The store has all of it already.
+/// What clients may see. A copy stays true to its moment, whatever is rolled back later.
 #[derive(Clone)]
 pub struct Tips {
     pub latest: Arc<BlockHeader>,
     pub finalized: u64,
-    /// The oldest block whose state is not being pruned.
-    pub floor: u64,
+    /// The blocks up to `latest` that may not be on disk yet.
+    pub recent: Arc<VecDeque<Arc<Mined>>>,
 }
 
 /// The newest final block, and its descendants.
@@ -61,8 +53,6 @@ pub struct Line {
     pub pending: VecDeque<Pending>,
     /// How many of those are shown.
     shown: usize,
-    /// The gas of each block after the floor.
-    kept: VecDeque<u64>,
 }
 
 pub struct Pending {
@@ -77,7 +67,7 @@ pub struct Pending {
 
 impl Line {
     fn new(finalized: Arc<BlockHeader>, final_id: BlockId) -> Self {
-        Self { finalized, final_id, pending: VecDeque::new(), shown: 0, kept: VecDeque::new() }
+        Self { finalized, final_id, pending: VecDeque::new(), shown: 0 }
     }
 
     /// The block after the first `count` pending ones builds on this.
@@ -115,54 +105,24 @@ impl Chain {
 
     /// Adds a block on top, unless the head has changed since it was built. It is on disk before
     /// anybody can post it: it could become final while this node is down.
-    pub fn append(&self, sealed: Sealed) -> Result<bool> {
+    pub fn append(&self, sealed: Sealed) -> Result<()> {
+        self.await_disk()?;
         self.log.add(&sealed.block)?;
         self.log.sync()?;
-        let adopted = self.adopt(sealed)?;
-        self.mark(&self.line.lock())?;
-        Ok(adopted)
+        self.adopt(sealed);
+        self.mark(&self.line.lock())
     }
 
-    fn adopt(&self, Sealed { block, receipts, writes, nonces, body }: Sealed) -> Result<bool> {
-        let (hash, header) = (block.hash(), Arc::new(block.header.clone()));
-        let Some(floor) = self.raise_floor(header.parent_hash) else { return Ok(false) };
-        self.store.store_block_updates(UpdateBatch {
-            account_updates: writes.state_updates,
-            storage_updates: writes.storage_updates,
-            code_updates: writes.code_updates,
-            blocks: vec![block.clone()],
-            receipts: vec![(hash, receipts.clone())],
-            // The floor's state is written for good. It is counted back from the parent.
-            commit_depth: Some((header.number - floor) as usize),
-            wait_for_flush: false,
-        })?;
-        let mined = self.remember(block, receipts);
+    fn adopt(&self, Sealed { block, receipts, layer, nonces, body }: Sealed) {
+        self.store.hold(&block.header, layer);
+        let (header, mined) =
+            (Arc::new(block.header.clone()), Arc::new(Mined::new(block, receipts)));
         let mut line = self.line.lock();
-        if line.head().hash() != header.parent_hash {
-            return Ok(false);
+        if line.head().hash() == header.parent_hash {
+            self.pool.lock().built(header.clone(), &mined.block.body.transactions, &nonces);
+            line.pending.push_back(Pending { header, mined, body, id: None, failures: 0 });
+            self.changed.notify_all();
         }
-        self.pool.lock().built(header.clone(), &mined.block.body.transactions, &nonces);
-        line.kept.push_back(header.gas_used);
-        line.pending.push_back(Pending { header, mined, body, id: None, failures: 0 });
-        self.changed.notify_all();
-        Ok(true)
-    }
-
-    /// The floor is always final, so it is an ancestor of the head whatever happens later.
-    fn raise_floor(&self, head: H256) -> Option<u64> {
-        let mut line = Some(self.line.lock()).filter(|line| line.head().hash() == head)?;
-        let Tips { finalized, mut floor, .. } = self.tips();
-        while floor + KEPT_FINAL_BLOCKS < finalized
-            && (line.kept.len() > KEPT_BLOCKS || line.kept.iter().sum::<u64>() > KEPT_GAS)
-        {
-            line.kept.pop_front();
-            floor += 1;
-        }
-        self.tips.send_if_modified(|tips| {
-            tips.floor = floor;
-            false
-        });
-        Some(floor)
     }
 
     /// The gateway has taken the pending block at this position.
@@ -172,31 +132,32 @@ impl Chain {
         if position >= line.shown {
             self.log
                 .set(MARKS, &Marks { shown: line.under(position + 1).number, ..marks(line) })?;
-            self.show(line, position + 1)?;
+            self.show(line, position + 1);
         }
         Ok(())
     }
 
-    fn show(&self, line: &mut Line, count: usize) -> Result<()> {
-        let new = line.pending.range(line.shown.min(count)..count);
-        let new = new.map(|it| (it.header.number, it.header.hash())).collect();
-        let (latest, finalized) = (line.under(count).clone(), Some(line.finalized.number));
-        wait(self.store.forkchoice_update(new, latest.number, latest.hash(), None, finalized))?;
-        line.shown = count;
-        self.tips.send_modify(|tips| tips.latest = latest);
-        Ok(())
+    /// Shows so many pending blocks, which may be fewer than before.
+    fn show(&self, line: &mut Line, count: usize) {
+        let (kept, shown) = (line.shown.min(count), std::mem::replace(&mut line.shown, count));
+        for hidden in line.pending.range(kept..shown) {
+            mined::remember(&mut self.dropped.lock(), hidden.mined.clone(), 2 * MAX_PENDING);
+        }
+        self.tips.send_modify(|tips| {
+            let recent = Arc::make_mut(&mut tips.recent);
+            recent.truncate(recent.len() - (shown - kept));
+            recent.extend(line.pending.range(kept..count).map(|it| it.mined.clone()));
+            tips.latest = line.under(count).clone();
+        });
     }
 
     /// Keeps the first `count` pending blocks. The others' transactions wait in the pool again.
     pub fn roll_back(&self, line: &mut Line, count: usize) -> Result<()> {
         if count < line.shown {
             tracing::warn!(to = line.under(count).number, "rolling back blocks that were shown");
-            let _alone = self.steady.write();
-            self.show(line, count)?;
+            self.show(line, count);
         }
-        let dropped = line.pending.drain(count..).count();
-        if dropped > 0 {
-            line.kept.truncate(line.kept.len() - dropped);
+        if line.pending.drain(count..).count() > 0 {
             let state = State::after(&self.store, &line.head());
             self.pool.lock().rewind(line.head(), |sender| Ok(state.account(sender)?.nonce))?;
             self.changed.notify_all();
@@ -208,7 +169,7 @@ impl Chain {
     pub fn finalize(&self, hash: H256, id: BlockId) -> Result<bool> {
         let mut line = self.line.lock();
         let Some(position) = line.position(hash) else { return Ok(false) };
-        self.advance(&mut line, position + 1, id)?;
+        self.advance(&mut line, position + 1, id);
         self.mark(&line)?;
         let number = line.finalized.number;
         drop(line);
@@ -217,9 +178,9 @@ impl Chain {
         Ok(true)
     }
 
-    fn advance(&self, line: &mut Line, count: usize, id: BlockId) -> Result<()> {
+    fn advance(&self, line: &mut Line, count: usize, id: BlockId) {
         if line.shown < count {
-            self.show(line, count)?;
+            self.show(line, count);
         }
         if line.pending[count - 1].id != Some(id) {
             line.forget_ids();
@@ -230,7 +191,6 @@ impl Chain {
             self.pool.lock().finalized(&pending.mined.block.body.transactions);
         }
         self.changed.notify_all();
-        Ok(())
     }
 
     fn mark(&self, line: &Line) -> Result<()> {

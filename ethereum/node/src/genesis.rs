@@ -14,8 +14,7 @@ const NO_REQUESTS: &str = "3373fffffffffffffffffffffffffffffffffffffffe14601d575
 
 pub const HISTORY_ADDRESS: &str = "0x0000f90827f1c53a10cb7a02335b175320002935";
 
-/// Every block calls these. EIP-2935 defines the first, which also gives each block another state
-/// root. ethrex's store needs that.
+/// Every block calls these. EIP-2935 defines the first.
 const SYSTEM_CONTRACTS: [(&str, &str); 3] = [
     (
         HISTORY_ADDRESS,

@@ -1,4 +1,4 @@
-//! An Ethereum node whose blocks Lattice Relay makes final. ethrex supplies its EVM and its store.
+//! An Ethereum node whose blocks Lattice Relay makes final. ethrex supplies its EVM and its types.
 //!
 //! Three threads change the [`chain`]: one builds blocks from the [`pool`], one posts them to a
 //! [`gateway`], and one [`follow`]s the finality proofs. A follower runs only the last.
@@ -13,8 +13,9 @@ pub mod pool;
 pub mod producer;
 pub mod rpc;
 pub mod run;
+pub mod store;
 
-/// Waits for a future on a thread that may block. ethrex's store needs Tokio's context there.
+/// Waits for a future on a thread that may block.
 fn wait<F: Future>(future: F) -> F::Output {
     tokio::runtime::Handle::current().block_on(future)
 }

@@ -1,12 +1,13 @@
-//! Ethereum's JSON-RPC. ethrex gives most answers their form, and a few their content.
+//! Ethereum's JSON-RPC.
 //!
 //! A request sees one set of [`Tips`], and nothing beyond its `latest`.
 
 mod accounts;
 mod blocks;
 mod calls;
+mod debug;
+mod fees;
 mod filters;
-mod library;
 mod logs;
 mod params;
 mod server;
@@ -26,7 +27,6 @@ pub struct Node {
     chain: Arc<Chain>,
     producer: Option<Arc<Producer>>,
     filters: filters::Filters,
-    library: ethrex_rpc::RpcApiContext,
 }
 
 #[derive(Debug, Serialize)]
@@ -77,18 +77,15 @@ struct View<'a> {
     node: &'a Node,
     chain: &'a Chain,
     tips: Tips,
-    _steady: parking_lot::RwLockReadGuard<'a, ()>,
 }
 
 impl Node {
-    pub fn new(chain: Arc<Chain>, producer: Option<Arc<Producer>>) -> anyhow::Result<Self> {
-        let library = library::context(&chain)?;
-        Ok(Self { chain, producer, filters: Default::default(), library })
+    pub fn new(chain: Arc<Chain>, producer: Option<Arc<Producer>>) -> Self {
+        Self { chain, producer, filters: Default::default() }
     }
 
     fn view(&self) -> View<'_> {
-        let _steady = self.chain.steady.read();
-        View { node: self, chain: &self.chain, tips: self.chain.tips(), _steady }
+        View { node: self, chain: &self.chain, tips: self.chain.tips() }
     }
 
     /// The answer to a request or a batch. None if none has asked for one.
@@ -97,7 +94,7 @@ impl Node {
     }
 
     fn answer(&self, method: &str, params: &Params) -> Result {
-        let chain_id = self.chain.store.get_chain_config().chain_id;
+        let chain_id = self.chain.store.config.chain_id;
         Ok(match method {
             "eth_sendRawTransaction" if self.producer.is_none() => {
                 return Err(Error::refused("this node only follows: send it to the producer's"));
@@ -108,6 +105,7 @@ impl Node {
             "web3_clientVersion" => concat!("lattice-evm/v", env!("CARGO_PKG_VERSION")).into(),
             "web3_sha3" => json!(ethrex_common::utils::keccak(params.get::<Data>(0)?.0)),
             "eth_accounts" => json!([]),
+            "eth_blobBaseFee" => quantity(1),
             "eth_syncing" => false.into(),
             "net_listening" => true.into(),
             "net_peerCount" => quantity(0),
@@ -150,7 +148,16 @@ impl View<'_> {
             "eth_getFilterChanges" => self.filter_changes(params),
             "eth_getFilterLogs" => self.filter_logs(params),
             "eth_uninstallFilter" => self.uninstall(params),
-            _ => self.ask_library(method, params),
+            "eth_feeHistory" => self.fee_history(params),
+            "debug_getRawHeader" => self.raw_header(params),
+            "debug_getRawBlock" => self.raw_block(params),
+            "debug_getRawReceipts" => self.raw_receipts(params),
+            "debug_traceTransaction" => self.trace_transaction(params),
+            "debug_traceBlockByNumber" | "debug_traceBlockByHash" => self.trace_block(params),
+            _ => {
+                let absent = format_args!("the method {method} does not exist/is not available");
+                Err(Error::new(Error::NO_METHOD, absent))
+            }
         }
     }
 }

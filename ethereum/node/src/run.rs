@@ -70,8 +70,10 @@ pub fn run(args: Args) -> Result<()> {
             start(name, &ended, move || job(&producer))?;
         }
     }
-    let node = Arc::new(rpc::Node::new(chain.clone(), producer)?);
+    let node = Arc::new(rpc::Node::new(chain.clone(), producer));
     start("rpc", &ended, move || crate::wait(rpc::serve(listener, node)))?;
+    let writer = chain.clone();
+    start("write", &ended, move || writer.keep_writing())?;
     start("follow", &ended, move || follow::run(&chain, &gateway))?;
     start("signals", &ended, || crate::wait(stop_signal()))?;
     end.recv()?

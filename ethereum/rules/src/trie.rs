@@ -20,8 +20,8 @@ pub trait Nodes {
     /// The node with this hash, and no other.
     fn get(&mut self, hash: B256, place: Place) -> Result<Self::Node, Self::Error>;
 
-    /// Hears of each node that an update makes. No bytes mean that the place is vacated.
-    fn set(&mut self, _place: Place, _node: Vec<u8>) {}
+    /// Hears of each node that an update makes, with its hash, and of each place that it vacates.
+    fn set(&mut self, _place: Place, _node: Option<(B256, Vec<u8>)>) {}
 }
 
 /// A key's new value, or `None` to remove it.
@@ -98,7 +98,7 @@ fn open<N: Nodes>(nodes: &mut N, link: Link, place: Place) -> Result<Tree, N::Er
         Node::Leaf(key, value) => Tree::Leaf(key, value.into()),
         Node::Extension(end, link) => Tree::Branch(end, link),
     };
-    nodes.set(place, Vec::new());
+    nodes.set(place, None);
     Ok(tree)
 }
 
@@ -118,9 +118,9 @@ fn keep(nodes: &mut impl Nodes, place: Place, node: Vec<u8>) -> Link {
     if node.len() < 32 {
         return Link::spelt(&node);
     }
-    let link = Link::to(keccak256(&node));
-    nodes.set(place, node);
-    link
+    let hash = keccak256(&node);
+    nodes.set(place, Some((hash, node)));
+    Link::to(hash)
 }
 
 /// `tree` and the sorted `changes` all lie below `place`.
@@ -145,7 +145,7 @@ fn change<N: Nodes>(
         Tree::Empty => {}
         Tree::Branch(at, here) if at.depth == place.depth => {
             (fetched, link) = (fetch(nodes, &here, place)?, here);
-            nodes.set(place, Vec::new());
+            nodes.set(place, None);
         }
         Tree::Leaf(key, _) | Tree::Branch(Place { key, .. }, _) => {
             trees[usize::from(nibble(&key, place.depth))] = tree;

@@ -21,8 +21,8 @@ impl Nodes for Update<'_> {
         found.filter(|node| keccak256(node) == hash).cloned().ok_or(place)
     }
 
-    fn set(&mut self, place: Place, node: Vec<u8>) {
-        self.1.push((place.nibbles().collect(), node));
+    fn set(&mut self, place: Place, node: Option<(B256, Vec<u8>)>) {
+        self.1.push((place.nibbles().collect(), node.unwrap_or_default().1));
     }
 }
 

@@ -1,72 +1,68 @@
-//! The state after one block, read from ethrex's store with the rules' own trie.
-//!
-//! The store files nodes by their place, and silently gives a newer one once it has pruned a state.
-//! So each is checked against its hash: a read is right, or it is an error.
+//! The state after one block, read with the rules' own trie. What has been read is the witness.
 
+use crate::store::{Key, Layer, Store};
 use alloy_primitives::B256;
 use bytes::Bytes;
-use ethrex_common::constants::EMPTY_KECCAK_HASH;
+use ethrex_common::constants::{EMPTY_KECCAK_HASH, EMPTY_TRIE_HASH};
 use ethrex_common::types::{
     AccountState, AccountUpdate, BlockHeader, ChainConfig, Code, CodeMetadata,
 };
 use ethrex_common::{Address, H256, U256, utils::keccak};
 use ethrex_levm::{db::Database, errors::DatabaseError};
 use ethrex_rlp::{decode::RLPDecode, encode::RLPEncode};
-use ethrex_storage::{AccountUpdatesList, Store};
-use ethrex_trie::{EMPTY_TRIE_HASH, Nibbles, Trie};
-use lattice_evm_rules::trie::{self, Nodes, Place};
+use lattice_evm_rules::trie::{self, Change, Nodes, Place};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use std::{collections::hash_map::Entry, fmt::Display};
+use std::fmt::Display;
 
 type Result<T> = std::result::Result<T, DatabaseError>;
-type Writes = FxHashMap<Vec<u8>, Vec<u8>>;
 
 pub struct State {
-    store: Store,
-    header: BlockHeader,
+    config: ChainConfig,
+    root: H256,
     reads: Mutex<Reads>,
 }
 
-#[derive(Default)]
 struct Reads {
-    witness: Witness,
-    /// By the key of the account whose storage it is.
-    tries: FxHashMap<Option<H256>, Trie>,
-    accounts: FxHashMap<Address, Option<AccountState>>,
-    /// The hashes before this block's, as far as they have been asked for.
-    ancestors: Vec<H256>,
-}
-
-/// All that has been read, by hash.
-#[derive(Default)]
-struct Witness {
-    items: FxHashMap<H256, Bytes>,
+    store: Store,
+    number: u64,
+    witness: FxHashMap<H256, Bytes>,
     bytes: usize,
     limit: Option<usize>,
-}
-
-impl Witness {
-    fn note(&mut self, hash: H256, item: Bytes) -> Result<()> {
-        let length = item.len() + 3;
-        if self.items.insert(hash, item).is_none() {
-            self.bytes += length;
-        }
-        let fits = self.limit.is_none_or(|limit| self.bytes <= limit);
-        fits.then_some(()).ok_or_else(|| fault("it reads too much of the state"))
-    }
+    /// Each with its key.
+    accounts: FxHashMap<Address, (H256, AccountState)>,
+    /// This block's hash and its ancestors', as far as they have been asked for.
+    ancestors: Vec<H256>,
 }
 
 fn fault(why: impl Display) -> DatabaseError {
     DatabaseError::Custom(why.to_string())
 }
 
+impl Reads {
+    fn get(&mut self, hash: H256, key: Key) -> Result<Bytes> {
+        if let Some(known) = self.witness.get(&hash) {
+            return Ok(known.clone());
+        }
+        let pruned =
+            || fault(format!("missing trie node: block {}'s state is pruned", self.number));
+        let item = self.store.preimage(hash, key).map_err(fault)?.ok_or_else(pruned)?;
+        self.bytes += item.len() + 3;
+        self.witness.insert(hash, item.clone());
+        let fits = self.limit.is_none_or(|limit| self.bytes <= limit);
+        fits.then_some(item).ok_or_else(|| fault("it reads too much of the state"))
+    }
+
+    fn trie(&mut self, owner: Option<H256>) -> Opened<'_> {
+        Opened { reads: self, owner, writes: vec![], path: None }
+    }
+}
+
 /// One trie, while it is read or updated.
 struct Opened<'a> {
-    trie: &'a Trie,
-    witness: &'a mut Witness,
-    number: u64,
-    writes: Writes,
+    reads: &'a mut Reads,
+    owner: Option<H256>,
+    writes: Layer,
     path: Option<Vec<Bytes>>,
 }
 
@@ -75,41 +71,27 @@ impl Nodes for Opened<'_> {
     type Error = DatabaseError;
 
     fn get(&mut self, hash: B256, place: Place) -> Result<Bytes> {
-        let hash = H256(hash.0);
-        let node = match self.witness.items.get(&hash) {
-            Some(known) => known.clone(),
-            None => {
-                let found = self.trie.db().get(Nibbles::from_hex(place.nibbles().collect()));
-                let found = found.map_err(fault)?.filter(|node| keccak(node) == hash);
-                let number = self.number;
-                let pruned =
-                    || fault(format!("missing trie node: block {number}'s state is pruned"));
-                let node = Bytes::from(found.ok_or_else(pruned)?);
-                self.witness.note(hash, node.clone())?;
-                node
-            }
-        };
+        let node = self.reads.get(H256(hash.0), Key::Node(self.owner, place))?;
         self.path.iter_mut().for_each(|path| path.push(node.clone()));
         Ok(node)
     }
 
-    fn set(&mut self, place: Place, node: Vec<u8>) {
-        self.writes.insert(place.nibbles().collect(), node);
+    fn set(&mut self, place: Place, node: Option<(B256, Vec<u8>)>) {
+        let node = node.map(|(hash, node)| (H256(hash.0), node.into()));
+        self.writes.push((Key::Node(self.owner, place).bytes(), node));
     }
 }
 
 impl Opened<'_> {
-    fn read<T: RLPDecode>(&mut self, root: H256, key: H256) -> Result<Option<T>> {
-        Ok(trie::get::<_, Decoded<T>>(self, root.0.into(), key.0.into())?.map(|it| it.0))
+    fn read<T: RLPDecode + Default>(&mut self, root: H256, key: H256) -> Result<T> {
+        let found = trie::get::<_, Decoded<T>>(self, root.0.into(), key.0.into())?;
+        Ok(found.map(|it| it.0).unwrap_or_default())
     }
 
-    fn update(
-        mut self,
-        root: &mut H256,
-        all: Vec<trie::Change>,
-    ) -> Result<Vec<(Nibbles, Vec<u8>)>> {
-        *root = H256(trie::update(&mut self, root.0.into(), all)?.0);
-        Ok(self.writes.into_iter().map(|(place, node)| (Nibbles::from_hex(place), node)).collect())
+    fn update(mut self, root: H256, changes: Vec<Change>, layer: &mut Layer) -> Result<H256> {
+        let root = trie::update(&mut self, root.0.into(), changes)?;
+        layer.append(&mut self.writes);
+        Ok(H256(root.0))
     }
 }
 
@@ -124,98 +106,88 @@ impl<T: RLPDecode> alloy_rlp::Decodable for Decoded<T> {
 
 impl State {
     pub fn after(store: &Store, header: &BlockHeader) -> Self {
-        let mut reads = Reads { ancestors: vec![header.parent_hash], ..Reads::default() };
-        _ = reads.witness.note(header.hash(), header.encode_to_vec().into());
-        Self { store: store.clone(), header: header.clone(), reads: Mutex::new(reads) }
+        let (witness, accounts) = Default::default();
+        let (store, number, ancestors) = (store.clone(), header.number, vec![header.hash()]);
+        let reads = Reads { store, number, witness, bytes: 0, limit: None, accounts, ancestors };
+        Self { config: reads.store.config, root: header.state_root, reads: Mutex::new(reads) }
     }
 
-    fn open<'a>(&self, reads: &'a mut Reads, owner: Option<H256>) -> Result<Opened<'a>> {
-        let (store, root, number) = (&self.store, self.header.state_root, self.header.number);
-        let trie = match (reads.tries.entry(owner), owner) {
-            (Entry::Occupied(open), _) => open.into_mut(),
-            (Entry::Vacant(room), None) => room.insert(store.open_state_trie(root).map_err(fault)?),
-            (Entry::Vacant(room), Some(owner)) => {
-                room.insert(store.open_storage_trie(owner, root, EMPTY_TRIE_HASH).map_err(fault)?)
-            }
-        };
-        Ok(Opened {
-            trie,
-            witness: &mut reads.witness,
-            number,
-            writes: Writes::default(),
-            path: None,
-        })
+    fn keyed(&self, address: Address) -> Result<(H256, AccountState)> {
+        let reads = &mut *self.reads.lock();
+        if let Some(known) = reads.accounts.get(&address) {
+            return Ok(*known);
+        }
+        let key = keccak(address);
+        let found = (key, reads.trie(None).read(self.root, key)?);
+        reads.accounts.insert(address, found);
+        Ok(found)
     }
 
     pub fn account(&self, address: Address) -> Result<AccountState> {
-        let reads = &mut *self.reads.lock();
-        if let Some(known) = reads.accounts.get(&address) {
-            return Ok(known.unwrap_or_default());
-        }
-        let found = self.open(reads, None)?.read(self.header.state_root, keccak(address))?;
-        reads.accounts.insert(address, found);
-        Ok(found.unwrap_or_default())
+        Ok(self.keyed(address)?.1)
     }
 
     /// The nodes on the way to an account, or to one of its slots.
     pub fn proof(&self, address: Address, slot: Option<H256>) -> Result<Vec<Bytes>> {
-        let (storage, key) = (self.account(address)?.storage_root, keccak(address));
-        let reads = &mut *self.reads.lock();
-        let mut trie = Opened { path: Some(vec![]), ..self.open(reads, slot.map(|_| key))? };
+        let ((key, account), reads) = (self.keyed(address)?, &mut *self.reads.lock());
+        let mut trie = Opened { path: Some(vec![]), ..reads.trie(slot.map(|_| key)) };
         match slot {
-            None => _ = trie.read::<AccountState>(self.header.state_root, key)?,
-            Some(slot) => _ = trie.read::<U256>(storage, keccak(slot))?,
+            None => _ = trie.read::<AccountState>(self.root, key)?,
+            Some(slot) => _ = trie.read::<U256>(account.storage_root, keccak(slot))?,
         }
         Ok(trie.path.unwrap_or_default())
     }
 
     /// The new root, and what the store must write for it.
-    pub fn update(&self, changes: Vec<AccountUpdate>) -> Result<AccountUpdatesList> {
-        let (mut accounts, mut storage_updates, mut code_updates) = (vec![], vec![], vec![]);
+    pub fn update(&self, changes: Vec<AccountUpdate>) -> Result<(H256, Layer)> {
+        let (mut accounts, mut layer) = (vec![], vec![]);
         for change in changes {
-            let (key, mut account) = (keccak(change.address), self.account(change.address)?);
+            let (key, mut account) = self.keyed(change.address)?;
             if change.removed_storage {
-                account.storage_root = EMPTY_TRIE_HASH;
+                account.storage_root = *EMPTY_TRIE_HASH;
             }
             if let Some(info) = change.info {
                 (account.nonce, account.balance) = (info.nonce, info.balance);
                 account.code_hash = info.code_hash;
             }
-            code_updates.extend(change.code.map(|code| (account.code_hash, code)));
-            if !change.removed && !change.added_storage.is_empty() {
+            if let Some(code) = change.code {
+                let hash = account.code_hash;
+                layer.push((Key::Code(hash).bytes(), Some((hash, code.code_bytes()))));
+            }
+            if !change.removed {
                 let slots = change.added_storage.iter().map(|(slot, value)| {
                     (keccak(slot).0.into(), (!value.is_zero()).then(|| value.encode_to_vec()))
                 });
-                let reads = &mut *self.reads.lock();
-                let trie = self.open(reads, Some(key))?;
-                storage_updates
-                    .push((key, trie.update(&mut account.storage_root, slots.collect())?));
+                let (reads, old) = (&mut *self.reads.lock(), account.storage_root);
+                account.storage_root =
+                    reads.trie(Some(key)).update(old, slots.collect(), &mut layer)?;
             }
             accounts.push((key.0.into(), (!change.removed).then(|| account.encode_to_vec())));
         }
-        let (reads, mut state_trie_hash) = (&mut *self.reads.lock(), self.header.state_root);
-        let state_updates = self.open(reads, None)?.update(&mut state_trie_hash, accounts)?;
-        Ok(AccountUpdatesList { state_trie_hash, state_updates, storage_updates, code_updates })
+        let root = self.reads.lock().trie(None).update(self.root, accounts, &mut layer)?;
+        Ok((root, layer))
     }
 
     pub fn bytes_read(&self) -> usize {
-        self.reads.lock().witness.bytes
+        self.reads.lock().bytes
     }
 
     /// Reads fail once they have come to more than this, in all.
     pub fn limit_reads(&self, bytes: Option<usize>) {
-        self.reads.lock().witness.limit = bytes;
+        self.reads.lock().limit = bytes;
     }
 
-    /// Appends all that has been read. It is sorted, so that a block that is run again after a
-    /// restart has the same body.
-    pub fn write_witness(&self, body: &mut Vec<u8>) {
-        let witness = &self.reads.lock().witness;
-        let mut items: Vec<_> = witness.items.iter().collect();
+    /// Appends this block's header, and all that has been read. It is sorted, so that a child that
+    /// is run again after a restart has the same body.
+    pub fn write_witness(&self, body: &mut Vec<u8>) -> Result<()> {
+        let reads = &mut *self.reads.lock();
+        reads.get(reads.ancestors[0], Key::Header(reads.number))?;
+        let mut items: Vec<_> = reads.witness.iter().collect();
         items.sort_unstable_by_key(|item| item.0);
         let items: Vec<&[u8]> = items.into_iter().map(|item| &item.1[..]).collect();
-        body.reserve(witness.bytes + 5);
+        body.reserve(reads.bytes + 5);
         alloy_rlp::encode_list::<_, [u8]>(&items, body);
+        Ok(())
     }
 }
 
@@ -225,36 +197,30 @@ impl Database for State {
     }
 
     fn get_storage_value(&self, address: Address, slot: H256) -> Result<U256> {
-        let (root, reads) = (self.account(address)?.storage_root, &mut *self.reads.lock());
-        Ok(self.open(reads, Some(keccak(address)))?.read(root, keccak(slot))?.unwrap_or_default())
+        let (key, account) = self.keyed(address)?;
+        self.reads.lock().trie(Some(key)).read(account.storage_root, keccak(slot))
     }
 
     fn get_block_hash(&self, number: u64) -> Result<H256> {
-        let Some(back) = self.header.number.checked_sub(number + 1) else {
-            return Ok(self.header.hash());
-        };
-        let Reads { ancestors, witness, .. } = &mut *self.reads.lock();
-        while let Some(&oldest) = ancestors.last().filter(|_| ancestors.len() as u64 <= back) {
-            let header = self.store.get_block_header_by_hash(oldest).map_err(fault)?;
-            let header = header.ok_or_else(|| fault("an ancestor's header is missing"))?;
-            witness.note(oldest, header.encode_to_vec().into())?;
-            ancestors.push(header.parent_hash);
+        let reads = &mut *self.reads.lock();
+        let back = reads.number.checked_sub(number).ok_or_else(|| fault("a later block"))?;
+        for known in reads.ancestors.len() - 1..back as usize {
+            let rlp =
+                reads.get(reads.ancestors[known], Key::Header(reads.number - known as u64))?;
+            reads.ancestors.push(BlockHeader::decode(&rlp).map_err(fault)?.parent_hash);
         }
-        Ok(ancestors[back as usize])
+        Ok(reads.ancestors[back as usize])
     }
 
     fn get_chain_config(&self) -> Result<ChainConfig> {
-        Ok(self.store.get_chain_config())
+        Ok(self.config)
     }
 
     fn get_account_code(&self, hash: H256) -> Result<Code> {
         if hash == *EMPTY_KECCAK_HASH {
             return Ok(Code::default());
         }
-        let code = self.store.get_account_code(hash).map_err(fault)?;
-        let code = code.ok_or_else(|| fault("a contract's code is missing"))?;
-        self.reads.lock().witness.note(hash, code.code_bytes())?;
-        Ok(code)
+        Ok(Code::from_bytecode_unchecked(self.reads.lock().get(hash, Key::Code(hash))?, hash))
     }
 
     /// A validator can learn a contract's size only from its code.

@@ -1,23 +1,19 @@
-//! A genesis as a block and its tries. ethrex would take minutes over a million accounts.
+//! A genesis as a block and its state. ethrex would take minutes over a million accounts.
 
-use crate::wait;
+use super::Mined;
+use crate::store::{Key, Layer, Store};
 use alloy_primitives::B256;
 use anyhow::Result;
-use ethrex_common::types::{AccountState, Block, ChainConfig, Code, Genesis, GenesisAccount};
+use ethrex_common::constants::EMPTY_TRIE_HASH;
+use ethrex_common::types::{AccountState, Block, ChainConfig, Genesis, GenesisAccount};
 use ethrex_common::{H256, U256, utils::keccak};
-use ethrex_crypto::NativeCrypto;
 use ethrex_rlp::encode::RLPEncode;
-use ethrex_storage::Store;
-use ethrex_trie::{EMPTY_TRIE_HASH, Nibbles};
 use lattice_evm_rules::trie::{self, Change, Nodes, Place};
 use rayon::prelude::*;
-use std::convert::Infallible;
+use std::{convert::Infallible, path::Path};
 
-const NODES_IN_A_WRITE: usize = 50_000;
-
-/// The nodes of a trie that was empty before.
-#[derive(Default)]
-struct NewTrie(Vec<(Nibbles, Vec<u8>)>);
+/// A trie that was empty before, and its owner.
+struct NewTrie(Option<H256>, Layer);
 
 impl Nodes for NewTrie {
     type Node = [u8; 0];
@@ -27,71 +23,54 @@ impl Nodes for NewTrie {
         unreachable!("an empty trie has no node")
     }
 
-    fn set(&mut self, place: Place, node: Vec<u8>) {
-        self.0.push((Nibbles::from_hex(place.nibbles().collect()), node));
+    fn set(&mut self, place: Place, node: Option<(B256, Vec<u8>)>) {
+        let node = node.map(|(hash, node)| (H256(hash.0), node.into()));
+        self.1.push((Key::Node(self.0, place).bytes(), node));
     }
 }
 
-impl NewTrie {
-    fn of(leaves: Vec<Change>) -> (H256, Self) {
-        let mut new = Self::default();
-        let Ok(root) = trie::update(&mut new, EMPTY_TRIE_HASH.0.into(), leaves);
-        (H256(root.0), new)
+fn new_trie(owner: Option<H256>, leaves: Vec<Change>) -> (H256, Layer) {
+    let mut new = NewTrie(owner, vec![]);
+    let Ok(root) = trie::update(&mut new, EMPTY_TRIE_HASH.0.into(), leaves);
+    (H256(root.0), new.1)
+}
+
+fn account(key: H256, account: &GenesisAccount) -> (Change, Layer) {
+    let used = account.storage.iter().filter(|(_, value)| !value.is_zero());
+    let leaf = |(slot, value): (&U256, &U256)| {
+        (keccak(slot.to_big_endian()).0.into(), Some(value.encode_to_vec()))
+    };
+    let (storage_root, mut layer) = new_trie(Some(key), used.map(leaf).collect());
+    let (nonce, balance, code_hash) = (account.nonce, account.balance, keccak(&account.code));
+    if !account.code.is_empty() {
+        layer.push((Key::Code(code_hash).bytes(), Some((code_hash, account.code.clone()))));
     }
+    let state = AccountState { nonce, balance, storage_root, code_hash };
+    ((key.0.into(), Some(state.encode_to_vec())), layer)
 }
 
 pub struct First {
     pub block: Block,
     pub config: ChainConfig,
-    /// With the key of the account whose storage it is.
-    tries: Vec<(Option<H256>, NewTrie)>,
-    code: Vec<Code>,
-}
-
-fn account(key: H256, account: &GenesisAccount) -> (Change, (Option<H256>, NewTrie)) {
-    let used = account.storage.iter().filter(|(_, value)| !value.is_zero());
-    let leaf = |(slot, value): (&U256, &U256)| {
-        (keccak(slot.to_big_endian()).0.into(), Some(value.encode_to_vec()))
-    };
-    let (storage_root, storage) = NewTrie::of(used.map(leaf).collect());
-    let (nonce, balance, code_hash) = (account.nonce, account.balance, keccak(&account.code));
-    let state = AccountState { nonce, balance, storage_root, code_hash };
-    ((key.0.into(), Some(state.encode_to_vec())), (Some(key), storage))
+    state: Layer,
 }
 
 impl First {
     pub fn new(mut genesis: Genesis) -> Self {
-        let alloc = std::mem::take(&mut genesis.alloc);
-        let accounts = alloc.par_iter().map(|(address, it)| account(keccak(address), it));
-        let (leaves, mut tries): (Vec<_>, Vec<_>) = accounts.unzip();
-        let (root, state) = NewTrie::of(leaves);
-        tries.retain(|(_, storage)| !storage.0.is_empty());
-        tries.push((None, state));
+        let alloc = std::mem::take(&mut genesis.alloc).into_par_iter();
+        let accounts = alloc.map(|(address, it)| account(keccak(address), &it));
+        let (leaves, layers): (Vec<_>, Vec<_>) = accounts.unzip();
+        let (root, mut state) = new_trie(None, leaves);
+        state.extend(layers.into_iter().flatten());
         let mut block = genesis.get_block();
         (block.header.state_root, block.header.hash) = (root, Default::default());
-        let code = alloc.into_values().map(|account| account.code).filter(|code| !code.is_empty());
-        let code = code.map(|code| Code::from_bytecode(code, &NativeCrypto)).collect();
-        Self { block, config: genesis.config, tries, code }
+        Self { block, config: genesis.config, state }
     }
 
-    pub fn write(self, store: &mut Store) -> Result<()> {
-        self.tries.into_par_iter().try_for_each(|(owner, NewTrie(nodes))| {
-            let trie = match owner {
-                Some(owner) => store.open_direct_storage_trie(owner, EMPTY_TRIE_HASH)?,
-                None => store.open_direct_state_trie(EMPTY_TRIE_HASH)?,
-            };
-            let mut writes = nodes.chunks(NODES_IN_A_WRITE);
-            anyhow::Ok(writes.try_for_each(|nodes| trie.db().put_batch(nodes.into()))?)
-        })?;
-        let hash = self.block.hash();
-        wait(async {
-            store.set_chain_config(&self.config).await?;
-            for code in self.code.into_iter().chain([Code::default()]) {
-                store.add_account_code(code).await?;
-            }
-            store.add_block(self.block).await?;
-            store.update_earliest_block_number(0).await?;
-            Ok(store.forkchoice_update(vec![], 0, hash, None, None).await?)
-        })
+    pub fn write(mut self, folder: &Path) -> Result<Store> {
+        let store = Store::open(folder, self.config)?;
+        self.state.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        store.found(&Mined::new(self.block, vec![]), &self.state)?;
+        Ok(store)
     }
 }

@@ -1,6 +1,6 @@
 //! What cannot be computed again: every block that this node has made or followed, and how far it is.
 //!
-//! ethrex's store syncs nothing, and has the newest states only in memory. All of it can be made
+//! The store syncs nothing, and has the newest states only in memory. All of it can be made
 //! again from this log and the genesis.
 
 use anyhow::{Context, Result};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::path::Path;
 
 /// The layout of the data directory.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 pub const ORIGIN: &str = "origin";
 pub const MARKS: &str = "marks";
 

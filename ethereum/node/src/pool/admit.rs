@@ -14,7 +14,7 @@ const MAX_INIT_CODE_BYTES: usize = 49_152;
 
 pub fn admit(chain: &Chain, raw: &[u8]) -> Result<H256> {
     let tx = decode(raw)?;
-    let chain_id = chain.store.get_chain_config().chain_id;
+    let chain_id = chain.store.config.chain_id;
     // One without an id is taken, since well-known contracts are deployed so.
     let named = if tx.protected() { tx.chain_id() } else { Some(chain_id) };
     ensure!(named == Some(chain_id), "invalid chain id for signer: this chain's is {chain_id}");

@@ -1,47 +1,67 @@
-//! Blocks, transactions, receipts and prices.
+//! Blocks, transactions and receipts.
 
 use super::params::{Data, Named, Params};
-use super::{Error, Result, View, quantity};
-use crate::{chain::Mined, producer::next_base_fee, wait};
-use ethrex_common::types::{BlockHeader, Transaction};
-use ethrex_common::{H256, U256};
-use ethrex_rpc::types::receipt::{RpcReceipt, RpcReceiptBlockInfo, RpcReceiptTxInfo};
-use ethrex_rpc::types::{block::RpcBlock, transaction::RpcTransaction};
+use super::{Error, Result, View, logs, quantity};
+use crate::chain::Mined;
+use ethrex_common::types::{BlockHeader, Transaction, TxKind, bloom_from_logs};
+use ethrex_common::{H256, U256, constants::GAS_PER_BLOB, evm::calculate_create_address};
+use ethrex_crypto::NativeCrypto;
+use ethrex_rlp::encode::RLPEncode;
 use serde_json::{Value, json};
 use std::sync::Arc;
-
-/// A thousandth of a gwei.
-const USUAL_TIP: u64 = 1_000_000;
-/// The tips in a smaller block say nothing about what it takes to get in.
-const CROWDED_TRANSACTIONS: usize = 100;
 
 /// The block and the index of a transaction that is in one.
 type Place = (Arc<Mined>, usize);
 
-fn transaction(tx: Transaction, place: Option<Place>) -> Result {
-    let header = place.as_ref().map(|(mined, _)| &mined.block.header);
-    let (number, hash) = (header.map(|it| it.number), header.map(|it| it.hash()));
-    let paid = header.and_then(|header| tx.effective_gas_price(header.base_fee_per_gas));
-    let mut spelt = json!(RpcTransaction::build(tx, number, hash, place.as_ref().map(|it| it.1))?);
-    if let Some(paid) = paid {
-        spelt["gasPrice"] = json!(paid);
+fn transaction(tx: &Transaction, place: Option<(&BlockHeader, usize)>) -> Result {
+    let mut spelt = json!(tx);
+    spelt["from"] = json!(tx.sender(&NativeCrypto)?);
+    spelt["hash"] = json!(tx.hash(&NativeCrypto));
+    spelt["blockNumber"] = json!(place.map(|(header, _)| quantity(header.number)));
+    spelt["blockHash"] = json!(place.map(|(header, _)| header.hash()));
+    spelt["transactionIndex"] = json!(place.map(|(_, at)| quantity(at)));
+    if let Some((header, _)) = place {
+        spelt["gasPrice"] = json!(tx.effective_gas_price(header.base_fee_per_gas));
     }
     Ok(spelt)
 }
 
-fn transaction_in((mined, at): Place) -> Result {
-    let Some(tx) = mined.block.body.transactions.get(at) else { return Ok(Value::Null) };
-    transaction(tx.clone(), Some((mined.clone(), at)))
+fn transaction_in(mined: &Mined, at: usize) -> Result {
+    let found = mined.block.body.transactions.get(at);
+    found.map_or(Ok(Value::Null), |tx| transaction(tx, Some((&mined.block.header, at))))
 }
 
 fn receipt(mined: &Mined, at: usize) -> Result {
-    let (header, receipt) = (&mined.block.header, mined.receipts[at].clone());
-    let before = at.checked_sub(1).map_or(0, |last| mined.receipts[last].cumulative_gas_used);
-    let (tx, gas) =
-        (mined.block.body.transactions[at].clone(), receipt.cumulative_gas_used - before);
-    let tx = RpcReceiptTxInfo::from_transaction(tx, at as u64, gas, 1, header.base_fee_per_gas)?;
-    let block = RpcReceiptBlockInfo { block_hash: header.hash(), block_number: header.number };
-    Ok(json!(RpcReceipt::new(receipt, tx, block, mined.first_logs[at])))
+    let (header, receipt) = (&mined.block.header, &mined.receipts[at]);
+    let tx = &mined.block.body.transactions[at];
+    let from = tx.sender(&NativeCrypto)?;
+    let (to, created) = match tx.to() {
+        TxKind::Call(to) => (Some(to), None),
+        TxKind::Create => (None, Some(calculate_create_address(from, tx.nonce()))),
+    };
+    let logs = (0..receipt.logs.len()).map(|index| logs::spelt(mined, at, index, false));
+    let mut spelt = json!({
+        "type": receipt.tx_type,
+        "status": quantity(u8::from(receipt.succeeded)),
+        "transactionHash": tx.hash(&NativeCrypto),
+        "transactionIndex": quantity(at),
+        "blockHash": header.hash(),
+        "blockNumber": quantity(header.number),
+        "from": from,
+        "to": to,
+        "contractAddress": created,
+        "gasUsed": quantity(mined.gas_used(at)),
+        "cumulativeGasUsed": quantity(receipt.cumulative_gas_used),
+        "effectiveGasPrice": tx.effective_gas_price(header.base_fee_per_gas),
+        "logs": logs.collect::<Value>(),
+        "logsBloom": bloom_from_logs(&receipt.logs, &NativeCrypto),
+    });
+    // Only Ethereum's recorded chain has any.
+    if let blobs @ 1.. = tx.blob_versioned_hashes().len() {
+        spelt["blobGasUsed"] = quantity(blobs * GAS_PER_BLOB as usize);
+        spelt["blobGasPrice"] = quantity(1);
+    }
+    Ok(spelt)
 }
 
 pub fn head(header: &BlockHeader) -> Value {
@@ -50,24 +70,28 @@ pub fn head(header: &BlockHeader) -> Value {
     spelt
 }
 
-fn block(mined: &Arc<Mined>, whole: bool) -> Result {
-    let (block, hash) = (mined.block.clone(), mined.block.hash());
-    let mut spelt = json!(RpcBlock::build(block.header, block.body, hash, false)?);
-    if whole {
-        let all = (0..mined.receipts.len()).map(|at| transaction_in((mined.clone(), at)));
-        spelt["transactions"] = all.collect::<Result<_>>()?;
-    }
+fn block(mined: &Mined, whole: bool) -> Result {
+    let (mut spelt, contents) = (head(&mined.block.header), &mined.block.body);
+    let one = |(at, tx): (usize, &Transaction)| match whole {
+        true => transaction_in(mined, at),
+        false => Ok(json!(tx.hash(&NativeCrypto))),
+    };
+    spelt["transactions"] =
+        contents.transactions.iter().enumerate().map(one).collect::<Result<_>>()?;
+    spelt["size"] = quantity(mined.block.length());
+    spelt["withdrawals"] = json!(contents.withdrawals);
+    spelt["uncles"] = json!([]);
     Ok(spelt)
 }
 
 impl View<'_> {
     /// Null if there is no such block.
-    fn about(&self, params: &Params, answer: impl FnOnce(Arc<Mined>) -> Result) -> Result {
-        self.mined(params.get(0)?)?.map_or(Ok(Value::Null), answer)
+    pub(super) fn about(&self, params: &Params, answer: impl FnOnce(&Mined) -> Result) -> Result {
+        self.mined(params.get(0)?)?.map_or(Ok(Value::Null), |mined| answer(&mined))
     }
 
     pub(super) fn block(&self, params: &Params) -> Result {
-        self.about(params, |mined| block(&mined, params.get::<Option<bool>>(1)? == Some(true)))
+        self.about(params, |mined| block(mined, params.get::<Option<bool>>(1)? == Some(true)))
     }
 
     pub(super) fn transaction_count(&self, params: &Params) -> Result {
@@ -76,26 +100,27 @@ impl View<'_> {
 
     pub(super) fn transaction_at(&self, params: &Params) -> Result {
         let at = params.get::<U256>(1)?.try_into().map_err(Error::params)?;
-        self.about(params, |mined| transaction_in((mined, at)))
+        self.about(params, |mined| transaction_in(mined, at))
     }
 
     pub(super) fn receipts(&self, params: &Params) -> Result {
-        self.about(params, |mined| {
-            (0..mined.receipts.len()).map(|at| receipt(&mined, at)).collect()
-        })
+        self.about(params, |mined| (0..mined.receipts.len()).map(|at| receipt(mined, at)).collect())
     }
 
     pub(super) fn place(&self, hash: H256) -> Result<Option<Place>> {
-        let found = wait(self.chain.store.get_transaction_location(hash))?;
-        let Some((_, block, at)) = found else { return Ok(None) };
-        Ok(self.mined(Named::Hash(block))?.map(|mined| (mined, at as usize)))
+        let place = |mined: &Arc<Mined>| mined.index.get(&hash).map(|at| (mined.clone(), *at));
+        if let Some(recent) = self.tips.recent.iter().rev().find_map(place) {
+            return Ok(Some(recent));
+        }
+        let Some(number) = self.chain.store.block_of(hash)? else { return Ok(None) };
+        Ok(self.mined(Named::Number(number))?.as_ref().and_then(place))
     }
 
-    /// The pool is asked first, since a transaction leaves it only after the store has it.
+    /// A transaction leaves the pool only after its block is shown, so one of the two has it.
     fn find(&self, params: &Params) -> Result<Option<(Transaction, Option<Place>)>> {
         let hash = params.hash(0)?;
         let pooled = self.chain.pool.lock().get(hash);
-        Ok(match self.place(hash)? {
+        Ok(match self.node.view().place(hash)? {
             Some((mined, at)) => {
                 Some((mined.block.body.transactions[at].clone(), Some((mined, at))))
             }
@@ -104,7 +129,8 @@ impl View<'_> {
     }
 
     pub(super) fn transaction(&self, params: &Params) -> Result {
-        self.find(params)?.map_or(Ok(Value::Null), |(tx, place)| transaction(tx, place))
+        let Some((tx, place)) = self.find(params)? else { return Ok(Value::Null) };
+        transaction(&tx, place.as_ref().map(|(mined, at)| (&mined.block.header, *at)))
     }
 
     pub(super) fn raw_transaction(&self, params: &Params) -> Result {
@@ -113,20 +139,5 @@ impl View<'_> {
 
     pub(super) fn receipt(&self, params: &Params) -> Result {
         self.place(params.hash(0)?)?.map_or(Ok(Value::Null), |(mined, at)| receipt(&mined, at))
-    }
-
-    pub(super) fn tip(&self) -> Result<U256> {
-        let latest = self.mined(Named::Latest)?;
-        let crowded = latest.filter(|it| it.receipts.len() >= CROWDED_TRANSACTIONS);
-        let all = crowded.iter().flat_map(|it| &it.block.body.transactions);
-        let lowest =
-            all.filter_map(|tx| tx.effective_gas_tip(self.tips.latest.base_fee_per_gas)).min();
-        Ok(lowest.unwrap_or_default().max(USUAL_TIP.into()))
-    }
-
-    /// It has room for the base fee to rise once more.
-    pub(super) fn gas_price(&self) -> Result {
-        let base_fee = U256::from(next_base_fee(&self.tips.latest).unwrap_or_default());
-        Ok(quantity(base_fee + base_fee / 8 + self.tip()?))
     }
 }

@@ -8,14 +8,13 @@ use ethrex_common::constants::POST_OSAKA_GAS_LIMIT_CAP;
 use ethrex_common::types::{BlockHeader, Code, GenericTransaction};
 use ethrex_common::{Address, H256, U256};
 use ethrex_crypto::NativeCrypto;
-use ethrex_rpc::{RpcErr, RpcErrorMetadata};
 use ethrex_vm::{Evm, ExecutionResult};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use std::{collections::HashMap, sync::Arc};
 
 /// A call need not fit a block, but it should not fill the node's memory.
-const CALL_LIMIT: Cost = Cost { ns: 10_000_000_000, bytes: 64 << 20 };
+pub const CALL_LIMIT: Cost = Cost { ns: 10_000_000_000, bytes: 64 << 20 };
 /// An estimate may be this fraction too high.
 const ESTIMATE_SLACK: u64 = 64;
 
@@ -60,14 +59,9 @@ impl Call {
     fn succeed(&self, gas: u64, limit: Cost) -> Result<ExecutionResult> {
         match self.run(gas, limit)?.map_err(Error::refused)? {
             ExecutionResult::Revert { output, .. } => {
-                let data = String::from(Data(output));
-                let RpcErrorMetadata { mut message, .. } =
-                    RpcErr::Revert { data: data.clone() }.into();
-                // The library reads only `Error(string)` right.
-                if !data.starts_with("0x08c379a0") {
-                    message = "execution reverted".into();
-                }
-                Err(Error { data: Some(data.into()), ..Error::new(Error::REVERTED, message) })
+                let said = reason(&output).map(|text| format!(": {text}")).unwrap_or_default();
+                let error = Error::new(Error::REVERTED, format_args!("execution reverted{said}"));
+                Err(Error { data: Some(json!(Data(output))), ..error })
             }
             ExecutionResult::Halt { reason, .. } => Err(Error::refused(reason)),
             success => Ok(success),
@@ -82,6 +76,12 @@ impl Call {
         let paid = balance.checked_sub(self.tx.value).and_then(|rest| rest.checked_div(price));
         Ok(paid.map_or(most, |paid| paid.min(most.into()).as_u64()))
     }
+}
+
+/// The text of Solidity's `Error(string)`.
+fn reason(output: &[u8]) -> Option<&str> {
+    let (words, rest) = output.strip_prefix(&[0x08, 0xc3, 0x79, 0xa0])?.split_at_checked(64)?;
+    str::from_utf8(rest.get(..U256::from_big_endian(&words[32..]).try_into().ok()?)?).ok()
 }
 
 fn pretend(vm: &mut Evm, address: Address, pretended: &Override) -> Result<()> {

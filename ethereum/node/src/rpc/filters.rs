@@ -3,7 +3,7 @@
 use super::logs::{MAX_LOGS, MAX_SEARCH, Query, weight};
 use super::params::{Named, Params};
 use super::{Error, Result, View, blocks};
-use ethrex_common::{U256, types::BlockHeader};
+use ethrex_common::{H256, U256};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -24,7 +24,7 @@ pub enum Topic {
 pub struct Filter {
     topic: Topic,
     /// The newest block that it has told of.
-    seen: BlockHeader,
+    seen: H256,
     arrived: u64,
 }
 
@@ -51,7 +51,7 @@ impl View<'_> {
         if let Topic::Logs(query) = &topic {
             query.check()?;
         }
-        let seen = self.header(self.end_for(&topic))?;
+        let seen = self.header(self.end_for(&topic))?.hash();
         Ok(Filter { topic, seen, arrived: self.chain.pool.lock().arrived() })
     }
 
@@ -63,41 +63,35 @@ impl View<'_> {
             drop(pool);
             return Ok(new.into_iter().map(|hash| json!(hash)).collect());
         }
-        let (mut found, mut seen, start) = (vec![], filter.seen.clone(), Instant::now());
-        while self.number(Named::Hash(seen.hash()))?.is_none() {
-            self.tell(&filter.topic, &seen, true, &mut found)?;
-            let parent = self.chain.store.get_block_header_by_hash(seen.parent_hash)?;
-            seen = parent.ok_or(Error::refused("header not found"))?;
-        }
+        let (mut found, mut seen, start) = (vec![], filter.seen, Instant::now());
+        let mut next = loop {
+            if let Some(number) = self.number(Named::Hash(seen))? {
+                break number + 1;
+            }
+            let dropped = self.chain.dropped(seen).ok_or(Error::refused("filter not found"))?;
+            if let Topic::Logs(query) = &filter.topic
+                && query.covers(dropped.block.header.number)
+            {
+                query.search(&dropped, true, &mut found);
+            }
+            seen = dropped.block.header.parent_hash;
+        };
         let (end, mut size) = (self.header(self.end_for(&filter.topic))?.number, 0);
         // The rest is left for the next call.
-        while seen.number < end && size <= MAX_LOGS && start.elapsed() < MAX_SEARCH {
-            let before = found.len();
-            seen = self.header(Named::Number(seen.number + 1))?;
-            self.tell(&filter.topic, &seen, false, &mut found)?;
-            size += weight(&found[before..]);
+        while next <= end && size <= MAX_LOGS && start.elapsed() < MAX_SEARCH {
+            let (header, before) = (self.header(Named::Number(next))?, found.len());
+            match &filter.topic {
+                Topic::Logs(query) if query.covers(next) => {
+                    self.search(query, &header, &mut found)?
+                }
+                Topic::Hashes => found.push(json!(header.hash())),
+                Topic::Heads => found.push(blocks::head(&header)),
+                _ => {}
+            }
+            (seen, next, size) = (header.hash(), next + 1, size + weight(&found[before..]));
         }
         filter.seen = seen;
         Ok(found)
-    }
-
-    fn tell(
-        &self,
-        topic: &Topic,
-        of: &BlockHeader,
-        removed: bool,
-        found: &mut Vec<Value>,
-    ) -> Result<()> {
-        let mined = || self.chain.mined(of.hash())?.ok_or(Error::refused("a block is missing"));
-        match topic {
-            Topic::Logs(query) if query.covers(of.number) && query.may_match(of) => {
-                query.search(&*mined()?, removed, found);
-            }
-            Topic::Hashes if !removed => found.push(json!(of.hash())),
-            Topic::Heads if !removed => found.push(blocks::head(of)),
-            _ => {}
-        }
-        Ok(())
     }
 
     pub(super) fn install(&self, topic: Topic) -> Result {
@@ -123,9 +117,7 @@ impl View<'_> {
         let filter = self.installed(params)?;
         let mut filter = filter.lock();
         // Another request may have taken it beyond what this one sees.
-        let newest =
-            View { tips: self.chain.tips(), _steady: self.chain.steady.read_recursive(), ..*self };
-        Ok(newest.changes(&mut filter)?.into())
+        Ok(self.node.view().changes(&mut filter)?.into())
     }
 
     pub(super) fn filter_logs(&self, params: &Params) -> Result {

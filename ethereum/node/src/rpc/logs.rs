@@ -77,7 +77,7 @@ impl Query {
         self.to_block == Some(Named::Finalized)
     }
 
-    pub fn may_match(&self, header: &BlockHeader) -> bool {
+    fn may_match(&self, header: &BlockHeader) -> bool {
         let has = |bytes: &[u8]| header.logs_bloom.contains_input(BloomInput::Raw(bytes));
         !header.logs_bloom.is_zero()
             && self.address.admit(|address| has(&address.0))
@@ -92,27 +92,28 @@ impl Query {
     }
 
     pub fn search(&self, mined: &Mined, removed: bool, found: &mut Vec<Value>) {
-        let header = &mined.block.header;
-        for (at, (tx, receipt)) in
-            mined.block.body.transactions.iter().zip(&mined.receipts).enumerate()
-        {
-            let numbered = receipt.logs.iter().zip(mined.first_logs[at]..);
-            found.extend(numbered.filter(|(log, _)| self.matches(log)).map(|(log, index)| {
-                json!({
-                    "address": log.address,
-                    "topics": log.topics,
-                    "data": Data(log.data.clone()),
-                    "blockNumber": quantity(header.number),
-                    "blockHash": header.hash(),
-                    "blockTimestamp": quantity(header.timestamp),
-                    "transactionHash": tx.hash(&NativeCrypto),
-                    "transactionIndex": quantity(at),
-                    "logIndex": quantity(index),
-                    "removed": removed,
-                })
-            }));
+        for (at, receipt) in mined.receipts.iter().enumerate() {
+            let wanted = receipt.logs.iter().enumerate().filter(|(_, log)| self.matches(log));
+            found.extend(wanted.map(|(index, _)| spelt(mined, at, index, removed)));
         }
     }
+}
+
+/// The log with this index, of the transaction at that one.
+pub fn spelt(mined: &Mined, at: usize, index: usize, removed: bool) -> Value {
+    let (header, log) = (&mined.block.header, &mined.receipts[at].logs[index]);
+    json!({
+        "address": log.address,
+        "topics": log.topics,
+        "data": Data(log.data.clone()),
+        "blockNumber": quantity(header.number),
+        "blockHash": header.hash(),
+        "blockTimestamp": quantity(header.timestamp),
+        "transactionHash": mined.block.body.transactions[at].hash(&NativeCrypto),
+        "transactionIndex": quantity(at),
+        "logIndex": quantity(mined.first_logs[at] + index as u64),
+        "removed": removed,
+    })
 }
 
 /// What logs take of an answer, where a long one counts for several.
@@ -141,16 +142,23 @@ impl View<'_> {
                     format!("the query is too large: ask for blocks {from:#x} to {last:#x}");
                 return Err(Error::new(Error::LIMIT, advice));
             }
-            if query.may_match(&self.header(Named::Number(number))?) {
-                let (mined, before) = (self.mined(Named::Number(number))?, found.len());
-                query.search(
-                    &*mined.ok_or(Error::refused("a block is missing"))?,
-                    false,
-                    &mut found,
-                );
-                size += weight(&found[before..]);
-            }
+            let before = found.len();
+            self.search(query, &self.header(Named::Number(number))?, &mut found)?;
+            size += weight(&found[before..]);
         }
         Ok(found.into())
+    }
+
+    pub(super) fn search(
+        &self,
+        query: &Query,
+        of: &BlockHeader,
+        found: &mut Vec<Value>,
+    ) -> Result<()> {
+        if query.may_match(of) {
+            let mined = self.mined(Named::Number(of.number))?;
+            query.search(&*mined.ok_or(Error::refused("a block is missing"))?, false, found);
+        }
+        Ok(())
     }
 }

@@ -91,28 +91,28 @@ impl View<'_> {
             Named::Latest | Named::Pending => Some(self.tips.latest.number),
             Named::Finalized => Some(self.tips.finalized),
             Named::Number(number) => Some(number),
-            Named::Hash(hash) => match self.chain.store.get_block_number_sync(hash)? {
-                Some(number) if self.hash(number)? == Some(hash) => Some(number),
-                _ => None,
+            Named::Hash(hash) => match self.tips.recent.iter().find(|it| it.block.hash() == hash) {
+                Some(recent) => Some(recent.block.header.number),
+                // The disk may by now have a rival of a block in this view.
+                None => self
+                    .chain
+                    .store
+                    .number_of(hash)?
+                    .filter(|it| self.tips.in_memory(*it).is_none()),
             },
         };
         Ok(number.filter(|number| *number <= self.tips.latest.number))
     }
 
-    fn hash(&self, number: u64) -> Result<Option<H256>> {
-        if number == self.tips.latest.number {
-            return Ok(Some(self.tips.latest.hash()));
-        }
-        Ok(self.chain.store.get_canonical_block_hash_sync(number)?)
-    }
-
     pub(super) fn header(&self, named: Named) -> Result<BlockHeader> {
-        let header = self.number(named)?.map(|number| self.chain.store.get_block_header(number));
-        header.transpose()?.flatten().ok_or_else(|| Error::refused("header not found"))
+        let number = self.number(named)?.ok_or_else(|| Error::refused("header not found"))?;
+        let recent = self.tips.in_memory(number).map(|mined| Ok(mined.block.header.clone()));
+        Ok(recent.unwrap_or_else(|| self.chain.store.header(number))?)
     }
 
     pub(super) fn mined(&self, named: Named) -> Result<Option<Arc<Mined>>> {
-        let hash = self.number(named)?.map(|number| self.hash(number)).transpose()?.flatten();
-        Ok(hash.map(|hash| self.chain.mined(hash)).transpose()?.flatten())
+        let Some(number) = self.number(named)? else { return Ok(None) };
+        let recent = self.tips.in_memory(number).cloned();
+        Ok(Some(recent.map_or_else(|| self.chain.on_disk(number), Ok)?))
     }
 }

@@ -14,7 +14,7 @@ use tokio::{net::TcpListener, sync::Semaphore};
 const MAX_REQUEST_BYTES: usize = 5 << 20;
 const MAX_BATCH: usize = 1000;
 const MAX_ANSWER_BYTES: usize = 25 << 20;
-/// Each takes a thread. The store needs threads of the same pool, which has 512.
+/// Each takes a thread.
 static WORKING: Semaphore = Semaphore::const_new(64);
 
 pub async fn serve(listener: TcpListener, node: Arc<Node>) -> anyhow::Result<()> {
@@ -32,6 +32,7 @@ async fn over_http(
     body: std::result::Result<Bytes, BytesRejection>,
 ) -> Response {
     let (status, text) = match body {
+        Ok(body) if is_one_send(&body) => (StatusCode::OK, node.respond(&body).unwrap_or_default()),
         Ok(body) => (StatusCode::OK, work(move || node.respond(&body)).await.unwrap_or_default()),
         Err(refusal) => {
             let error = Error::new(Error::INVALID_REQUEST, refusal.body_text());
@@ -39,6 +40,16 @@ async fn over_http(
         }
     };
     (status, [(CONTENT_TYPE, "application/json")], text).into_response()
+}
+
+/// Most requests are, and checking one takes less than handing it to another thread.
+fn is_one_send(body: &[u8]) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Request<'a> {
+        method: &'a str,
+    }
+    let sends = |request: Request<'_>| request.method == "eth_sendRawTransaction";
+    body.len() < 4096 && serde_json::from_slice(body).is_ok_and(sends)
 }
 
 async fn upgrade(State(node): State<Arc<Node>>, request: WebSocketUpgrade) -> Response {

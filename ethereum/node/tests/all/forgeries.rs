@@ -13,7 +13,8 @@ const NOW_S: u64 = 1_800_000_000;
 const THIEF: Address = Address::repeat_byte(7);
 
 struct Producer {
-    store: ethrex_storage::Store,
+    store: lattice_evm::store::Store,
+    _folder: tempfile::TempDir,
     parent: BlockHeader,
     header: BlockHeader,
 }
@@ -22,7 +23,8 @@ impl Producer {
     fn new() -> Self {
         let mut genesis = genesis::make(&genesis::Args { chain_id: 5, fund: vec![THIEF] });
         genesis["timestamp"] = format!("{NOW_S:#x}").into();
-        let (store, parent) = crate::found(serde_json::from_str(&genesis.to_string()).unwrap());
+        let (store, parent, _folder) =
+            crate::found(serde_json::from_str(&genesis.to_string()).unwrap());
         let header = BlockHeader {
             hash: Default::default(),
             parent_hash: parent.hash(),
@@ -31,7 +33,7 @@ impl Producer {
             ommers_hash: *DEFAULT_OMMERS_HASH,
             ..parent.clone()
         };
-        Self { store, parent, header }
+        Self { store, _folder, parent, header }
     }
 
     fn body(&self, withdrawals: Vec<Withdrawal>) -> Vec<u8> {
@@ -90,9 +92,9 @@ fn a_balance_cannot_be_forged() {
     };
     let own = State::after(&producer.store, &producer.parent).account(THIEF).unwrap().balance;
     for (balance, verdict) in [(own, Ok(())), (own + 1, Err("the state root is wrong"))] {
-        block.header.state_root = forged(balance).state_trie_hash;
+        block.header.state_root = forged(balance).0;
         let mut body = block.encode_to_vec();
-        state.write_witness(&mut body);
+        state.write_witness(&mut body).unwrap();
         assert_eq!(producer.verdict(&body), verdict);
     }
 }

@@ -5,14 +5,12 @@ mod recorded_calls;
 mod vectors;
 
 use ethrex_common::types::{BlockHeader, Genesis};
-use ethrex_storage::{EngineType, Store};
+use lattice_evm::{chain::First, store::Store};
 
-/// A store in memory that has this genesis, and its header.
-fn found(genesis: Genesis) -> (Store, BlockHeader) {
-    let mut store = Store::new("", EngineType::InMemory).unwrap();
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let _context = runtime.enter();
-    lattice_evm::chain::First::new(genesis).write(&mut store).unwrap();
-    let header = store.get_block_header(0).unwrap().unwrap();
-    (store, header)
+/// A store that has this genesis, its header, and its folder.
+fn found(genesis: Genesis) -> (Store, BlockHeader, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let store = First::new(genesis).write(folder.path()).unwrap();
+    let header = store.base().unwrap();
+    (store, header, folder)
 }

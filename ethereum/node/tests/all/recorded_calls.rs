@@ -2,29 +2,23 @@
 //!
 //! They are read from the folder `execution-apis` in `ETHEREUM_VECTORS`.
 
-use ethrex_blockchain::{Blockchain, BlockchainOptions, fork_choice::apply_fork_choice};
 use ethrex_common::types::Block;
 use ethrex_rlp::decode::RLPDecode;
 use lattice_evm::chain::{self, Chain};
-use lattice_evm::{pool, rpc};
+use lattice_evm::{block, pool, rpc};
 use serde_json::Value;
 use std::{path::Path, sync::Arc};
 
-/// Its first blocks are of forks that the node does not run, so ethrex imports them.
-fn import(folder: &Path, data: &Path, runtime: &tokio::runtime::Runtime) -> Chain {
+fn import(folder: &Path, data: &Path) -> Chain {
     let genesis = std::fs::read(folder.join("genesis.json")).unwrap();
     chain::found(data, serde_json::from_slice(&genesis).unwrap()).unwrap();
     let chain = Chain::open(data).unwrap();
-    let importer = Blockchain::new(chain.store.clone(), BlockchainOptions::default());
     let mut rest = &std::fs::read(folder.join("chain.rlp")).unwrap()[..];
     while !rest.is_empty() {
-        let block: Block;
-        (block, rest) = Block::decode_unfinished(rest).unwrap();
-        let (hash, header) = (block.hash(), Arc::new(block.header.clone()));
-        importer.add_block(block).unwrap();
-        runtime.block_on(apply_fork_choice(&chain.store, hash, hash, hash, None)).unwrap();
-        chain.pool.lock().head = header.clone();
-        chain.tips.send_modify(|tips| (tips.finalized, tips.latest) = (header.number, header));
+        let next: Block;
+        (next, rest) = Block::decode_unfinished(rest).unwrap();
+        chain.append(block::rerun(&chain.store, &chain.tips().latest, &next).unwrap()).unwrap();
+        assert!(chain.finalize(next.hash(), lattice_protocol::BlockId::ZERO).unwrap());
     }
     chain
 }
@@ -72,8 +66,8 @@ fn the_node_answers_as_geth_did() {
     let (folder, data) = (Path::new(&vectors).join("execution-apis"), tempfile::tempdir().unwrap());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
-    let chain = Arc::new(import(&folder, data.path(), &runtime));
-    let node = rpc::Node::new(chain.clone(), None).unwrap();
+    let chain = Arc::new(import(&folder, data.path()));
+    let node = rpc::Node::new(chain.clone(), None);
     let mut scripts = crate::vectors::files(&folder);
     scripts.retain(|path| path.extension().is_some_and(|it| it == "io"));
     // Those that send change what others would read.

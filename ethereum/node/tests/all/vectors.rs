@@ -5,8 +5,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use ethrex_common::types::{Block, BlockHeader};
 use ethrex_rlp::{decode::RLPDecode, encode::RLPEncode};
-use ethrex_storage::{Store, UpdateBatch};
-use lattice_evm::block::{self, Draft, Sealed, cost::Cost, state::State};
+use lattice_evm::block::{self, Draft, cost::Cost, state::State};
+use lattice_evm::store::Store;
 use lattice_evm_rules::ethereum::{Body, Fork};
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};
@@ -79,27 +79,15 @@ fn with_witness(store: &Store, parent: &BlockHeader, rlp: &[u8]) -> Vec<u8> {
         }
         Some(state)
     };
-    run().unwrap_or_else(|| State::after(store, parent).into()).write_witness(&mut body);
+    run().unwrap_or_else(|| State::after(store, parent).into()).write_witness(&mut body).unwrap();
     body
-}
-
-fn keep(store: &Store, Sealed { block, writes, .. }: Sealed) -> Result<()> {
-    Ok(store.store_block_updates(UpdateBatch {
-        account_updates: writes.state_updates,
-        storage_updates: writes.storage_updates,
-        code_updates: writes.code_updates,
-        blocks: vec![block],
-        receipts: vec![],
-        commit_depth: None,
-        wait_for_flush: true,
-    })?)
 }
 
 /// The numbers of valid and of invalid blocks.
 fn play(test: &Value) -> Result<[usize; 2]> {
     let (mut genesis, fork) = (test["genesisBlockHeader"].clone(), fork(test).context("no fork")?);
     (genesis["config"], genesis["alloc"]) = (config(fork), test["pre"].clone());
-    let (store, first) = crate::found(serde_json::from_str(&genesis.to_string())?);
+    let (store, first, _folder) = crate::found(serde_json::from_str(&genesis.to_string())?);
     let (mut known, mut counts) = (vec![first], [0, 0]);
     for json in test["blocks"].as_array().context("no blocks")? {
         let rlp = bytes(&json["rlp"]);
@@ -120,7 +108,7 @@ fn play(test: &Value) -> Result<[usize; 2]> {
                 let verdict = rules(fork, &head, &sealed.body);
                 ensure!(verdict == Ok(sealed.block.hash().0), "the rules give {verdict:?}");
                 known.push(sealed.block.header.clone());
-                keep(&store, sealed)?;
+                store.hold(&sealed.block.header, sealed.layer);
                 counts[0] += 1;
             }
             (Err(_), Some(why)) => {
