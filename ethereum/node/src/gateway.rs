@@ -111,9 +111,7 @@ impl Gateway {
     pub fn post(&self, parent: BlockId, body: Bytes, head: H256) -> Result<Status> {
         let chain = format!("{}/chains/{}", self.url, self.chain);
         let prepare = self.http.post(format!("{chain}/prepare?parent={parent}"));
-        let start = Instant::now();
         let bundle = self.send(prepare.body(body))?;
-        tracing::debug!(prepare = ?start.elapsed());
         let post =
             self.http.post(format!("{chain}/blocks?parent={parent}&head={head:x}&current=false"));
         Ok(serde_json::from_slice(&self.send(post.body(bundle))?)?)

@@ -1,9 +1,5 @@
 //! Sends transactions at a fixed rate, and times each from when it was due until it is `finalized`.
-//!
-//!     node tests/load-contracts.mjs > contracts.json
-//!     load contracts.json genesis > load.json
-//!     lattice-evm devnet --ethereum-genesis load.json &
-//!     load contracts.json send transfer 6000
+//! `ethereum/measure` runs it.
 
 mod world;
 

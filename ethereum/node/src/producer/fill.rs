@@ -18,9 +18,7 @@ impl Producer {
             Some(suspects) => vec![self.pooled(&suspects)],
             None => self.chain.pool.lock().ready(header.base_fee_per_gas),
         };
-        let start = std::time::Instant::now();
         let draft = self.draft(parent, &header, budget, queues)?;
-        tracing::debug!(wait = ?start.elapsed());
         let hashes = draft.transactions.iter().map(|tx| tx.hash(&ethrex_crypto::NativeCrypto));
         let hashes: Vec<_> = hashes.collect();
         match draft.seal(vec![]) {
