@@ -45,7 +45,7 @@ function load(net) {
     const { number } = await block(net.rpc, "finalized");
     const counts = await Promise.all([0, 1, 2, 3].map((sender) => net.ask("eth_getTransactionCount", net.accounts[sender].address, number)));
     const paid = Number(await net.ask("eth_getBalance", to, number));
-    assert(paid > 0);
+    assert(counts.every((count) => Number(count) > 0));
     assert.equal(paid, counts.map(Number).reduce((a, b) => a + b));
   };
 }

@@ -74,6 +74,8 @@ export class Devnet {
     }
     Object.assign(this, JSON.parse(fs.readFileSync(details)));
     this.relay = JSON.parse(fs.readFileSync(`${this.dir}/relay/devnet.json`));
+    // In Node.js 20, a program's very first `fetch` never ends if its server is killed as it connects.
+    await this.ask("eth_chainId");
   }
 
   spawn(name, [program, ...words]) {

@@ -96,6 +96,7 @@ pub struct Sealed {
     pub layer: Layer,
     /// Of each account that has changed. A delegation raises one that has sent nothing.
     pub nonces: Vec<(Address, u64)>,
+    pub cost: Cost,
     /// The block and its witness, as the rules take them.
     pub body: Bytes,
 }
@@ -168,7 +169,7 @@ impl Draft {
         let block = Block::new(header, contents);
         let mut body = block.encode_to_vec();
         state.write_witness(&mut body)?;
-        Ok(Sealed { block, receipts, layer, nonces, body: body.into() })
+        Ok(Sealed { block, receipts, layer, nonces, cost: self.cost, body: body.into() })
     }
 }
 

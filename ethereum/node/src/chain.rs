@@ -10,7 +10,7 @@ pub use first::First;
 pub use mined::Mined;
 pub use open::found;
 
-use crate::block::{Sealed, state::State};
+use crate::block::{Sealed, cost::Cost, state::State};
 use crate::{pool::Pool, store::Store};
 use anyhow::Result;
 use bytes::Bytes;
@@ -59,6 +59,7 @@ pub struct Pending {
     pub header: Arc<BlockHeader>,
     pub mined: Arc<Mined>,
     pub body: Bytes,
+    pub cost: Cost,
     /// Its id on the relay, while the gateway is taken to have it.
     pub id: Option<BlockId>,
     /// How often it has failed after the gateway took it.
@@ -113,14 +114,14 @@ impl Chain {
         self.mark(&self.line.lock())
     }
 
-    fn adopt(&self, Sealed { block, receipts, layer, nonces, body }: Sealed) {
+    fn adopt(&self, Sealed { block, receipts, layer, nonces, cost, body }: Sealed) {
         self.store.hold(&block.header, layer);
         let (header, mined) =
             (Arc::new(block.header.clone()), Arc::new(Mined::new(block, receipts)));
         let mut line = self.line.lock();
         if line.head().hash() == header.parent_hash {
             self.pool.lock().built(header.clone(), &mined.block.body.transactions, &nonces);
-            line.pending.push_back(Pending { header, mined, body, id: None, failures: 0 });
+            line.pending.push_back(Pending { header, mined, body, cost, id: None, failures: 0 });
             self.changed.notify_all();
         }
     }

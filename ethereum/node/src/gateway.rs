@@ -4,7 +4,7 @@ use crate::wait;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use ethrex_common::H256;
-use lattice_protocol::{BlockId, ChainInfo, ChainName, Header, Proof, ValidatorSet};
+use lattice_protocol::{AnyProof, BlockId, ChainInfo, ChainName, Header, Proof, ValidatorSet};
 use reqwest::{RequestBuilder, StatusCode, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -108,12 +108,18 @@ impl Gateway {
     }
 
     /// Safe to repeat. The first step adds the time, and runs the rules.
-    pub fn post(&self, parent: BlockId, body: Bytes, head: H256) -> Result<Status> {
+    pub fn post(
+        &self,
+        parent: BlockId,
+        body: Bytes,
+        head: H256,
+        cpu_ms: Option<u64>,
+    ) -> Result<Status> {
         let chain = format!("{}/chains/{}", self.url, self.chain);
         let prepare = self.http.post(format!("{chain}/prepare?parent={parent}"));
         let bundle = self.send(prepare.body(body))?;
-        let post =
-            self.http.post(format!("{chain}/blocks?parent={parent}&head={head:x}&current=false"));
+        let url = format!("{chain}/blocks?parent={parent}&head={head:x}&current=false");
+        let post = self.http.post(url).query(&[("cpu_ms", cpu_ms)]);
         Ok(serde_json::from_slice(&self.send(post.body(bundle))?)?)
     }
 
@@ -125,9 +131,8 @@ impl Gateway {
 
     /// The header of a final block, once it has a proof.
     pub fn proven(&self, number: u64) -> Result<Header> {
-        let chain = &self.chain;
-        let proof = self.get(format_args!("chains/{chain}/final/{number}?wait_ms={WAIT_MS}"))?;
-        self.verified(proof, number)
+        let url = format!("{}/chains/{}/final/{number}?wait_ms={WAIT_MS}", self.url, self.chain);
+        self.verified(AnyProof::from_json(&self.send(self.http.get(url))?)?, number)
     }
 
     /// The next final blocks from an archive, up to one that has a proof. That proves the others.
@@ -139,7 +144,8 @@ impl Gateway {
             ensure!(!page.blocks.is_empty(), "the archive ends at block {last}");
             for Archived { header, proof } in page.blocks {
                 let (number, is_proven) = (after + headers.len() as u64 + 1, proof.is_some());
-                let header = proof.map_or(Ok(header), |proof| self.verified(proof, number))?;
+                let header = proof
+                    .map_or(Ok(header), |proof| self.verified(AnyProof::Ruled(proof), number))?;
                 let linked = headers.last().is_none_or(|parent| parent.id() == header.parent);
                 ensure!(linked, "the archive's block {number} does not follow its parent");
                 headers.push(header);
@@ -150,13 +156,13 @@ impl Gateway {
         }
     }
 
-    fn verified(&self, proof: Proof, number: u64) -> Result<Header> {
+    fn verified(&self, proof: AnyProof, number: u64) -> Result<Header> {
         let invalid =
             || format!("the proof of block {number} is not valid under the given genesis");
         proof.verify(&self.validators).with_context(invalid)?;
-        let asked = proof.header.chain == self.chain && proof.header.number == number;
+        let asked = proof.header().chain == self.chain && proof.header().number == number;
         ensure!(asked, "the proof of block {number} is that of another block");
-        Ok(proof.header)
+        Ok(proof.header().clone())
     }
 }
 

@@ -39,6 +39,12 @@ impl Cost {
         Self { ns: self.ns / 2, bytes: self.bytes / 2 }
     }
 
+    /// The time to declare for a block. Validators plan by it, so the chain's most would be a waste.
+    /// It has room for the block's own work, and for a validator that is slower than ours was.
+    pub fn declared_ms(self, budget: Self) -> u64 {
+        (100_000_000 + 2 * self.ns).min(budget.ns) / 1_000_000
+    }
+
     pub fn of(gas: u64, precompiles_ns: u64, bytes: u64) -> Self {
         let running = gas.saturating_sub(TRANSFER_GAS) * NS_PER_GAS + precompiles_ns;
         Self { ns: TRANSFER_NS + running + bytes * NS_PER_BYTE, bytes }

@@ -36,9 +36,12 @@ impl Producer {
             let block = &line.pending[position];
             let (hash, body, number) =
                 (block.header.hash(), block.body.clone(), block.header.number);
+            // One that has failed may have been too slow, and gets all that the chain has.
+            let terms = self.terms.lock().filter(|_| block.failures == 0);
+            let cpu_ms = terms.map(|terms| block.cost.declared_ms(terms.budget));
             drop(line);
             let start = Instant::now();
-            let answer = self.gateway.post(parent, body, hash);
+            let answer = self.gateway.post(parent, body, hash, cpu_ms);
             tracing::debug!(number, took = ?start.elapsed(), "posted");
             if let Some(error) = self.heed(hash, parent, answer)? {
                 patience.bear(&format!("post block {number}"), &error);
@@ -72,9 +75,9 @@ impl Producer {
         };
         let too_large = error.downcast_ref().is_some_and(|it: &Problem| it.status == 413);
         match code_of(&error) {
-            "invalid-block" | "too-slow" => self.give_up(line, position, &error.to_string())?,
+            "invalid-block" => self.give_up(line, position, &error.to_string())?,
             _ if too_large => self.give_up(line, position, &error.to_string())?,
-            "block-failed" => self.failed(line, position, &error.to_string())?,
+            "block-failed" | "too-slow" => self.failed(line, position, &error.to_string())?,
             // The gateway has lost its disk. A failed ancestor is left to `watch_posts`, which counts.
             "unknown-parent" => line.forget_ids(),
             _ => {}
@@ -110,7 +113,7 @@ impl Producer {
         if block.failures >= MAX_FAILURES {
             return self.give_up(line, position, why);
         }
-        tracing::warn!(number = block.header.number, "posting a block again, which was {why}");
+        tracing::warn!(number = block.header.number, "posting a block again, after this: {why}");
         Ok(())
     }
 
