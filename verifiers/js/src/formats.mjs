@@ -90,11 +90,17 @@ const header = {
   },
 };
 
-/** @type {(it: Header) => string} */
-export function blockId(it) {
+/**
+ * The bytes that its id is the hash of.
+ * @type {(it: Header) => string}
+ */
+export function hashedBytes(it) {
   const isPlain = isOld(it) && it.cpu_ms === null && it.parts === 1 && it.mail === null;
-  return digest("header", isPlain ? struct(firstFields).write(it) : header.write(it));
+  return isPlain ? struct(firstFields).write(it) : header.write(it);
 }
+
+/** @type {(it: Header) => string} */
+export const blockId = (it) => digest("header", hashedBytes(it));
 
 const kind = oneOf("final", "invalid", "upheld", "orphaned", "lapsed", "cleared", "convicted");
 export const ruling = struct({ block: hash, serial: u64, kind, dropped: u64 });
