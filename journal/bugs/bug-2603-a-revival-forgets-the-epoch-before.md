@@ -15,3 +15,4 @@
 A client that wants a denial asks a third of the validators, so for such a client each asks only a few of the earlier ones.
 
 The stopped epoch may also not have copied what never expires: idle chains' proofs and mailboxes, and untaken messages. The first fix forgot that. They are now sought there too, which `revived_before_its_copies` shows for the first two.
+That case then found a stall. A gateway that had slept through both steps asked for a successor that no longer ran. It now takes that one's revival, whose links it verifies.

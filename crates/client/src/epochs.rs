@@ -167,7 +167,10 @@ impl Client {
             Ok(None) => return Ok(None),
             Err(silence) => return self.revived().await.map(Some).ok_or(silence),
         };
-        let next = self.successor_at(hash, &apis).await?;
+        let next = match self.successor_at(hash, &apis).await {
+            Ok(next) => next,
+            Err(silence) => return self.revived_heir(hash, &apis).await.map(Some).ok_or(silence),
+        };
         // Anybody on the path could have given unsigned words, and named keys of its own.
         if !self.validator_set().signs_words()
             && self.handover(next.validator_set(), None).await?.is_none()
@@ -217,7 +220,7 @@ impl Client {
     }
 
     /// What `api` calls the genesis of the next epoch, whose URLs are `apis`.
-    async fn next_genesis(
+    pub(crate) async fn next_genesis(
         &self,
         pool: &Carrier,
         apis: &[String],

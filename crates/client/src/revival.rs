@@ -2,12 +2,12 @@
 //! of the successor are at their addresses.
 
 use crate::{
-    Client, blocking,
+    Client, blocking, connections,
     epochs::{FORWARDERS, MOST_BYTES},
     remote::{carry, read},
 };
 use futures::{StreamExt, stream};
-use lattice_protocol::{Genesis, ValidatorSet};
+use lattice_protocol::{Digest, Genesis, ValidatorSet};
 use rand::seq::SliceRandom;
 use std::{future::ready, sync::Arc};
 
@@ -20,6 +20,22 @@ impl Client {
         order.shuffle(&mut rand::rng());
         let asked = stream::iter(order).map(|api| self.revived_at(api, known.clone()));
         asked.buffer_unordered(FORWARDERS).filter_map(ready).next().await.map(Self::new)
+    }
+
+    /// The same for this epoch's successor, which had this `hash` and these `apis`.
+    pub(crate) async fn revived_heir(&self, hash: Digest, apis: &[String]) -> Option<Self> {
+        let (pool, mut order) = (&connections::pool_for(apis), apis.to_vec());
+        order.shuffle(&mut rand::rng());
+        let fetch = async |api: String| {
+            let mut genesis = self.next_genesis(pool, apis, &api, "").await?;
+            genesis.follows.as_mut()?.predecessor_apis = apis.to_vec();
+            let own = self.validator_set().clone();
+            let is_it =
+                move |it: &Arc<ValidatorSet>| it.has_revived(&own) && it.founding_hash() == hash;
+            blocking(move || ValidatorSet::new(genesis).ok().filter(is_it)).await
+        };
+        let asked = stream::iter(order).map(fetch).buffer_unordered(FORWARDERS);
+        asked.filter_map(ready).next().await.map(Self::new)
     }
 
     async fn revived_at(&self, api: String, known: Arc<ValidatorSet>) -> Option<Arc<ValidatorSet>> {
