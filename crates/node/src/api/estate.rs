@@ -103,18 +103,26 @@ impl Estate {
             .ok_or_else(silent)
     }
 
-    /// Unless the read is `thorough`, no peer is asked.
+    /// What `take` makes of a record. Unless the read is `thorough`, no peer is asked.
+    async fn find<T>(
+        &self,
+        (key, thorough): (Digest, bool),
+        take: impl Fn(Record) -> Option<T>,
+    ) -> Result<Option<T>, Problem> {
+        match self.own(key).await {
+            Ok((Some(record), _)) => Ok(take(record)),
+            Ok((None, true)) => Ok(None),
+            _ if thorough => self.gather(key, take).await,
+            _ => Err(Code::Unavailable.because("the block may be from the last epoch")),
+        }
+    }
+
     async fn proof(&self, key: Digest, thorough: bool) -> Result<Option<Proof>, Problem> {
         let network = self.peers.validator_set();
         let linked = |record| {
             if let Record::Ruling(proof) = record { Some(network.linked(*proof)) } else { None }
         };
-        match self.own(key).await {
-            Ok((Some(record), _)) => Ok(linked(record)),
-            Ok((None, true)) => Ok(None),
-            _ if thorough => self.gather(key, linked).await,
-            _ => Err(Code::Unavailable.because("the block may be from the last epoch")),
-        }
+        self.find((key, thorough), linked).await
     }
 
     pub async fn ruling(&self, id: BlockId, thorough: bool) -> Result<Option<Proof>, Problem> {
@@ -129,13 +137,11 @@ impl Estate {
         self.proof(final_key(name, number), true).await
     }
 
-    /// Of a block that this validator helped to save.
-    pub async fn header(&self, id: BlockId) -> Option<Header> {
-        if let Record::Chunk(header, _) = self.own(chunk_key(id)).await.ok()?.0? {
-            Some(*header)
-        } else {
-            None
-        }
+    /// Of a block that was saved. Those whose disks were lost may be enough for a denial, so they ask their peers.
+    pub async fn header(&self, id: BlockId, thorough: bool) -> Result<Option<Header>, Problem> {
+        let header =
+            |record| if let Record::Chunk(header, _) = record { Some(*header) } else { None };
+        self.find((chunk_key(id), thorough), header).await
     }
 
     pub async fn bundle(&self, id: BlockId) -> Result<Option<Bytes>, Problem> {

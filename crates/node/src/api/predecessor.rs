@@ -105,17 +105,15 @@ impl Predecessor {
         }
         self.unless_sought(|_, tip| tip.id == id)?;
         if let Some(estate) = self.estate_for(&own) {
-            let proof = self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?;
-            return match (proof, estate.header(id).await) {
-                (Some(proof), _) => Ok(BlockStatus::ruled(&proof)),
-                (None, Some(header)) => {
-                    past::inherited(own, BlockStatus::new(&header, Stage::Received))
-                }
-                (None, None) => {
-                    let status = self.ask(own.clone(), async |old| old.block(id).await).await?;
-                    past::inherited(own, status)
-                }
+            let thorough = Reach::now() != Reach::Glance;
+            if let Some(proof) = self.within(estate.ruling(id, thorough)).await? {
+                return Ok(BlockStatus::ruled(&proof));
+            }
+            let status = match self.within(estate.header(id, thorough)).await? {
+                Some(header) => BlockStatus::new(&header, Stage::Received),
+                None => self.ask(own.clone(), async |old| old.block(id).await).await?,
             };
+            return past::inherited(own, status);
         }
         if Reach::now() == Reach::Glance {
             return Ok(BlockStatus::ruled(&self.ruling(id, own).await?));
