@@ -2,6 +2,7 @@
 and the move from version 3. Faults strike throughout, as the seed draws them."""
 
 import random
+import signal
 from collections.abc import Callable
 from pathlib import Path
 from time import sleep
@@ -10,19 +11,35 @@ from typing import Any
 import changes
 import power
 import releases
-from acts import bring_back, each
+from acts import each
 from clients import drain, listen
 from net import DISKS, LATTICE, Net, Server, at_once
 from postman import POSTMAN, until
 from revivers import meeting, must_migrate, revive
-from teams import MAIL, Poster, Submitter, Team
+from teams import MAIL, QUICKLY_PROVEN, Poster, Submitter, Team
+
+
+def bring_back(servers: list[Server]) -> None:
+    """A validator that has kept its disk counts as sound once it votes, long before it says that it lacks no chunk."""
+
+    def start(server: Server) -> None:
+        server.start()
+        deadline = server.net.now() + 95
+        if "lost" in server.troubles:
+            server.whole()
+        while server.process and server.net.now() < deadline:
+            if (server.net.ask(server, "/v1/status", timeout=3)["got"] or {}).get("synced"):
+                return
+            sleep(0.2)
+
+    each(start, servers)
 
 
 class World:
     """The chains with their teams, and the validators of the newest epoch."""
 
     def __init__(self, net: Net, **founding: Any) -> None:
-        net.found(cuttable=[0, 1], **founding)
+        net.found(cuttable=() if "slow_ms" in founding else (0, 1), **founding)  # A link has only one relay.
         self.net, self.rng, self.genesis = net, net.rng, net.genesis
         self.seats, self.changes, self.steps = dict(enumerate(net.v)), 0, 1
         self.wipeable = list(net.honest)
@@ -70,7 +87,7 @@ class World:
         self.net.step(f"{how} {victim.name} {for_s}")
         if how == "pause":
             victim.pause()
-        elif how == "cut" and victim.name in ("v0", "v1"):
+        elif how == "cut" and victim.name in ("v0", "v1") and self.net.wires:
             victim.cut()
         elif how == "cut":
             victim.kill()
@@ -99,10 +116,20 @@ class World:
         for server in servers:
             power.plug_in(server)
         bring_back(servers)
-        sleep(self.rng.uniform(2, 4))
+        sleep(self.rng.uniform(1, 3))
+        self.freeze_after_a_quick_proof(servers)
         power.cut_all(servers, self.rng)
         for server in servers:
             server.env.clear()
+
+    def freeze_after_a_quick_proof(self, servers: list[Server]) -> None:
+        """The relay chain has then not ruled on its block yet."""
+        QUICKLY_PROVEN.clear()
+        QUICKLY_PROVEN.wait(1 if self.is_old else 4)
+        for server in servers:
+            server.fail("paused")
+            if process := server.process:
+                process.send_signal(signal.SIGSTOP)
 
     def order_upgrade(self) -> None:
         chain = self.rng.choice(["busy", "trusting", "p", "q"] + ["duel", "library"] * (not self.is_old))
@@ -135,7 +162,6 @@ class World:
 
         lanes = (len(self.seats) - 1) // 3 - len(self.seats) + len(net.honest)
         at_once(lane, [net.honest] * lanes + [net.gateways] * 2 + [[]])
-        each(Server.whole, net.honest)
 
     def blackout(self) -> None:
         self.net.step("blackout")
@@ -184,8 +210,9 @@ class World:
         self.trusted.fail("terms")
         self.order("suspend")
         self.teams[0].due(12)
-        sleep(rng.uniform(0.5, 1.5))
-        each(Server.pause, net.honest)
+        self.teams[-1].due()
+        sleep(rng.uniform(0, 1))
+        self.freeze_after_a_quick_proof(net.honest)
         each(Server.kill, net.honest)
         # A revival rebuilds no chunks of the epoch before it, so the other disks must last from here on.
         self.wipeable = rng.sample(self.wipeable, (len(self.seats) - 1) // 3 + 1)
@@ -230,6 +257,7 @@ class World:
         """All work ends, all messages are taken, and the newest validators must give every proof and bundle."""
         net = self.net
         net.step("drain")
+        each(Server.whole, net.honest)
         for server in net.honest[:1] + net.gateways[:1]:
             net.ask(server, "/openapi.json")
         for team in self.mail:
@@ -252,10 +280,9 @@ class World:
             return answer["got"] or {}
 
         until(f"{chain} has a tip", lambda: fetch(f"/v1/chains/{chain}").get("final"), 30)
-        for block in (block for team in self.teams if team.chain == chain for block in team.finals):
-            fetch(f"/v1/blocks/{block}/proof?anchor=false")  # An anchor has every later header of its epoch.
-        for block in {it[2] for it in list(self.net.saved) if it[0] == chain}:
-            fetch(f"/v1/blocks/{block}/bundle")
+        finals = [block for team in self.teams if team.chain == chain for block in team.finals]
+        paths = [f"/v1/blocks/{block}/proof?anchor=false" for block in finals]  # An anchor has every later header.
+        at_once(fetch, paths + [f"/v1/blocks/{it[2]}/bundle" for it in list(self.net.saved) if it[0] == chain], 4)
 
 
 def play(world: World, *turns: Callable[[], None]) -> None:
@@ -279,6 +306,13 @@ def revivals(net: Net) -> None:
     play(world, world.revival, world.blackout, world.revival)
 
 
+def hindered(net: Net) -> None:
+    """As far apart, with a liar who holds the rulings up or accuses, beside the one that is struck."""
+    lies = [["censor", "withhold-proposal"], ["false-dispute", "never-finalize"], ["trickle-forgeries", "double-vote"]]
+    world = World(net, slow_ms=50, liars={6: lies[net.seed % 3]})
+    play(world, world.blackout, world.blackout)
+
+
 def from_3(net: Net) -> None:
     """A network of version 3 moves to this release while it runs, or for an even seed once it has stopped."""
     net.n, net.program = 4, str(releases.programs(3) / "lattice")
@@ -286,4 +320,4 @@ def from_3(net: Net) -> None:
     play(world, *[world.revival, world.change][:: -1 if net.seed % 2 else 1])
 
 
-ACTS = [crossed, revivals, from_3]
+ACTS = [crossed, revivals, hindered, from_3]

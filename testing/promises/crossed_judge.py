@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import judge
+from ethereum_acts import CHAIN, finalized, paid
 from teams import MAIL, body, messages
 
 Found = Iterator[str]
@@ -56,7 +57,8 @@ def once(h: Epochs) -> Found:
     """Each piece of work is final exactly once, where its team was told, and nothing else is final."""
     told = collections.Counter((e["chain"], e["number"]) for e in h.of["done"])
     yield from (f"{chain} #{n} is two pieces of work" for (chain, n), count in told.items() if count > 1)
-    yield from (f"{chain} #{n} is final, and no team was told" for chain, n in h.by_number.keys() - told.keys())
+    untold = h.by_number.keys() - told.keys()
+    yield from (f"{chain} #{n} is final, and no team was told" for chain, n in untold if chain != CHAIN)
     ended = {e["work"] for e in h.of["done"]}
     yield from (f"{e['chain']}: work {work} never ended" for work, e in h.due.items() if work not in ended)
     for e in h.of["done"]:
@@ -144,7 +146,7 @@ def of_this_release(check: Callable[[Epochs], Found]) -> Callable[[Epochs], Foun
     return narrowed
 
 
-RULES = judge.RULES | {it.__name__: it for it in (once, delivered, alike, prepared, relay, revived)}
+RULES = judge.RULES | {it.__name__: it for it in (once, delivered, alike, prepared, relay, revived, finalized, paid)}
 RULES |= {name: of_this_release(RULES[name]) for name in ("valid", "schema")}
 
 

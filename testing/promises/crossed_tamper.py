@@ -41,7 +41,20 @@ def tamperings(r: list[Any]) -> list[tuple[str, Callable[[], object]]]:
         r[:] = [e for e in r if e["kind"] not in ("fail", "mend")]
         r.remove(done("busy"))
 
-    return [
+    def rpc(method: str, asked: str = "") -> Any:
+        return pick(r, lambda e: e["method"] == method and e["result"] and asked in ("", e["params"][0]), -20)
+
+    def tip_again(e: Any) -> None:
+        again(e)
+        again(e, t0=r[-1]["t"] + 1, result={**e["result"], "number": "0x1"})
+
+    ethereum: list[tuple[str, Callable[[], object]]] = [
+        ("finalized", lambda: rpc("eth_getBlockByNumber", "finalized")["result"].update(hash=OTHER)),
+        ("finalized", lambda: tip_again(rpc("eth_getBlockByNumber", "finalized"))),
+        ("paid", lambda: rpc("eth_getBalance").update(result="0x1")),
+        ("paid", lambda: again(pick(r, lambda e: e["kind"] == "transfer"))),
+    ]
+    return ethereum * any(e["kind"] == "rpc" for e in r) + [
         ("once", lambda: r.remove(done("duel"))),
         ("once", lambda: done("duel").update(number=done("duel", 4)["number"])),
         ("once", lambda: done("library").update(block=done("library", 4)["block"])),

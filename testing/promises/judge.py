@@ -719,7 +719,10 @@ def queued(h):
     """An act marks the default upgrades of which at most four overtake a block. They drop none at a gateway that keeps its disk."""
     updates = [u for u in h.of["cli"] if u.get("update")]
     spared = {u["chain"] for u in updates if u.get("sparing")} - {u["chain"] for u in updates if not u.get("sparing")}
+    confirmed = {e["got"]["id"] for e in taken_blocks(h)}
     for e, status in h.statuses:
+        if "recipe" in e and e["status"] == 410 and status["id"] not in confirmed:
+            continue  # The first post under new rules gets this in place of its 200, if another order has replaced them.
         if status["stage"] in ("dropped", "refused") and status["chain"] in spared and not h.troubled(f"g-{status['chain']}", 0, e["t"], "lost"):
             yield f"ended by a default upgrade: {show(e)}"
 
@@ -827,6 +830,7 @@ def figures(h):
         "longest pending": round(max(pending_times(h).values(), default=0), 1),
         "slowest recovery": round(max([s for s, *_ in recoveries(h)], default=0), 1),
         "bundles": sum(e["part"] == "bundle" and e["status"] == 200 for e in h.reads), "audited": len({e["block"] for e in h.reads if "audit" in e}),
-        "proofs": len({json.dumps(e["got"]) for e in h.proofs}), "definite noes": dict(codes), "disputes": len(all_disputes(h)),
+        "proofs": len({json.dumps(e["got"]) for e in h.proofs}), "quick proofs": len({e["block"] for e in h.quick}),
+        "definite noes": dict(codes), "disputes": len(all_disputes(h)),
         "stopped by a disk fault": sum(h.troubled(e["at"], e["t"] - 1, e["t"], "disk") for e in h.of["exit"]),
     }

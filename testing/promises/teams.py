@@ -18,6 +18,7 @@ from net import Net, Server, rules  # type: ignore[attr-defined]  # One is testi
 from postman import Sent, sending
 
 MAIL = ("p", "q")  # The chains that send messages, also to themselves.
+QUICKLY_PROVEN = threading.Event()  # Set whenever a team gets a quick proof.
 WORKS = itertools.count(1)
 
 
@@ -71,6 +72,10 @@ class Team:
     def idle(self) -> bool:
         return not self.waiting and not self.queue
 
+    def heard(self, proof: Any) -> None:
+        if "signers" in (proof or {}):
+            QUICKLY_PROVEN.set()
+
     def done(self, piece: Piece, block: str, number: int) -> None:
         self.net.add("done", chain=self.chain, work=piece.work, block=block, number=number)
         self.base = block
@@ -92,22 +97,22 @@ class Submitter(Team):
 
     def __init__(self, net: Net, chain: str, gap_s: float) -> None:
         super().__init__(net, chain, gap_s)
-        self.genesis, self.proof = net.genesis, net.folder / f"{chain}.proof.json"
+        self.genesis = net.genesis
         net.thread(self.run)
 
     def run(self) -> None:
-        bundle, written = (self.net.folder / f"{self.chain}.{ending}" for ending in ("bundle", "new"))
+        bundle, written = (self.net.folder / f"{self.chain}.{ending}" for ending in ("bundle", "proof"))
         while not self.net.over.wait(0.1):
             for piece in self.waiting[:1]:
                 bundle.write_bytes(rules.bundle(piece.recipe))
-                words = "submit", self.chain, bundle, "--key", "a.key", "--parent", self.base, "--proof", written
+                words = "submit", self.chain, bundle, "--key", "a.key", "--parent", self.base, "--quick-proof", written
                 life_s = self.rng.choice([15, 15, 15, self.rng.random()])
                 ran = self.net.cli(*words, timeout=life_s, genesis=self.genesis, chain=self.chain, recipe=piece.recipe)
                 if ran["code"] == 0:
                     proof = json.loads(written.read_text())
+                    self.heard(proof)
                     asked = dict(arguments=ran["arguments"], block=ran["got"]["id"], number=None)
                     self.net.add("cli", t0=ran["t0"], at="cli", got=proof, **asked)
-                    written.rename(self.proof)
                     self.done(piece, ran["got"]["id"], ran["got"]["number"])
                     self.waiting.pop(0)
 
@@ -213,6 +218,7 @@ class Poster(Team):
             got = answer["got"] or {}
             if got.get("stage") == "final":
                 answer = self.ask(gateway, f"/v1/blocks/{block}/proof?quick=true", producer=True)
+                self.heard(answer["got"])
             with self.lock:
                 if turn != self.turn:
                     continue
