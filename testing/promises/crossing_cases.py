@@ -1,8 +1,9 @@
 """Short cases for what the acts of crossed_acts.py have found. cases.py runs them."""
 
-from acts import each
+import changes
+from acts import each, submit
 from kept_mail_cases import change_validators
-from net import LATTICE, Net, Server, rules
+from net import LATTICE, Net, Server, at_once, rules
 from postman import until
 from registry import case
 from revivers import revive
@@ -32,3 +33,29 @@ def revived_after_a_change(net: Net) -> bool:
     answers = [settled_answer(net, server, path) for server in (new[0], gateway) for path in paths]
     print([(it["at"], it["status"], (it["got"] or {}).get("code")) for it in answers])
     return all(it["status"] == 200 for it in answers)
+
+
+@case("long", open_bug=2641)
+def loser_before_a_revival(net: Net) -> bool:
+    """Blocks that were stored and never included outlast a revival with lost disks, and then a change (P2)."""
+    net.n = 4
+    net.found(pace_ms=40)
+    net.register("a")
+    while len({number for _, number, _ in net.saved}) > len(net.saved) - 4:
+        at_once(lambda backers: submit(net, "a", rules.recipe(net.rng, 3000), "--backers", backers), ["0,1", "2,3"])
+    gateway, blocks = net.gateway("a"), [block for _, _, block in net.saved]
+    each(Server.kill, net.v), each(Server.wipe, net.v[:2])
+    _, genesis = revive(net, net.v)
+    each(Server.start, net.v), each(Server.whole, net.v)
+    old = list(net.v)
+    new = changes.successor(net, dict(enumerate(old)), [0, 1, 2, 3, 4], 2, genesis)
+    each(Server.start, new.values())
+    net.v += new.values()
+    until("it has settled", lambda: changes.has_settled(net, old), 150)
+    denied = []
+    for _ in range(8):
+        gateway.wipe(), gateway.start(), gateway.whole()
+        asked = [(server, f"/v1/blocks/{block}/bundle") for server in [*net.v, gateway] for block in blocks]
+        denied += [it for it in at_once(lambda it: settled_answer(net, *it), asked, 4) if it["status"] != 200]
+    print(len(denied), [(it["at"], it["path"][11:19], it["status"]) for it in denied[:20]])
+    return not denied
