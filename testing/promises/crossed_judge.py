@@ -38,6 +38,9 @@ class Epochs(judge.History):
     def find_blocks(self) -> None:
         super().find_blocks()
         self.due = {e["work"]: e for e in self.of["due"]}
+        for e in self.of["beaten"]:  # Nobody promises that a team wins against its rival, so its waits begin anew.
+            for work in e["works"]:
+                self.due[work]["t"] = e["t"]
         for e in self.of["done"]:
             self.recipes[e["block"]] = tuple(self.due[e["work"]]["body"])
             self.sent.setdefault(e["block"], self.due[e["work"]]["t"])
@@ -132,6 +135,22 @@ def revived(h: Epochs) -> Found:
                 yield f"{header['chain']} #{header['number']} was final at {t:.1f} s, and the revival left it out"
 
 
+def but_for_revivals(check: Callable[[Epochs], Found]) -> Callable[[Epochs], Found]:
+    """A revival keeps a block's place only if it was final (docs/upgrading.md). The others are handed in again."""
+
+    def narrowed(h: Epochs) -> Found:
+        def is_undone(e: Any, status: Any) -> bool:
+            heard = e["t0"] - judge.SETTLED_S * bool(status.get("at_least"))  # It had not found the successor.
+            tips = [it["account"]["tips"].get(status["chain"], [0]) for it in h.of["revival"] if heard < it["t"]]
+            return status["stage"] != "final" and bool(tips) and status["number"] > tips[0][0]
+
+        new = copy.copy(h)
+        new.statuses = [it for it in h.statuses if not is_undone(*it)]
+        return check(new)
+
+    return narrowed
+
+
 def of_this_release(check: Callable[[Epochs], Found]) -> Callable[[Epochs], Found]:
     """For the rules that read members which version 3 does not have."""
 
@@ -147,6 +166,7 @@ def of_this_release(check: Callable[[Epochs], Found]) -> Callable[[Epochs], Foun
 
 
 RULES = judge.RULES | {it.__name__: it for it in (once, delivered, alike, prepared, relay, revived, finalized, paid)}
+RULES |= {name: but_for_revivals(RULES[name]) for name in ("included", "unbeaten")}
 RULES |= {name: of_this_release(RULES[name]) for name in ("valid", "schema")}
 
 

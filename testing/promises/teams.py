@@ -153,6 +153,7 @@ class Poster(Team):
         self.post_all_again()
         self.waiting[:0] = self.queue[first:]
         del self.queue[first:]
+        self.net.add("beaten", chain=self.chain, works=[it.work for it in self.waiting])
 
     def run(self) -> None:
         while not self.net.over.wait(0.03):
