@@ -1,9 +1,12 @@
-"""Cases on a gateway that starts on a new disk with `--force-block`. cases.py runs them."""
+"""Cases on an operator who frees a block's place. cases.py runs them."""
 
+import json
+import subprocess
 from typing import Any
 
-from gateway_cases import limits, update
-from net import Net, Server
+from acts import bring_back
+from gateway_cases import limits, stage, update
+from net import LATTICE, Net, Server
 from postman import ZERO, until
 from registry import case
 
@@ -67,3 +70,22 @@ def descendants_of_a_lost_block(net: Net) -> bool:
     limits(net, "--interval-ms", 200)
     assert ending(net, gateway, rival)["stage"] == "final"
     return all(ending(net, gateway, block).get("lost_to") == rival for block in reversed(ids[5:]))
+
+
+@case("landing")
+def a_queue_is_listed_and_shortened(net: Net) -> bool:
+    """`queue drop` frees a place for good, and a running gateway's queue is left alone."""
+    gateway, ids = stored_queue(net)
+
+    def queue(*words: str) -> Any:
+        line = [LATTICE, "gateway", "queue", *words, "--data", gateway.data, "--json"]
+        done = subprocess.run(line, capture_output=True, text=True, timeout=20)
+        return done.stderr if done.returncode else [it["id"] for it in json.loads(done.stdout)]
+
+    assert "another gateway" in queue("drop", "5")
+    gateway.kill()
+    assert (queue("list"), queue("drop", "7"), queue("list")) == (ids[5:], ids[7:], ids[5:7])
+    bring_back([gateway])
+    print(stages := [stage(net, gateway, block) for block in ids[5:]])
+    new = post(net, gateway, b"\0\0a replacement", f"parent={ids[6]}")
+    return stages[2:] == ["dropped"] * 2 and "dropped" not in stages[:2] and new["number"] == 7

@@ -61,8 +61,9 @@ def undecided_parent(net: Net) -> bool:
     assert net.until_stored(shop.gateway, old := queue(shop, base, b"pay 1"))
     shop.gateway = standby
     bundle = shop.insist(f"/prepare?parent={base}", b"pay 1").body
-    queue(shop, shop.insist(f"/blocks?parent={base}&cpu_ms=90", bundle).json()["id"], b"pay 2")
-    return shop.call(f"/prepare?parent={old}", b"pay 2").status == 503
+    child = queue(shop, shop.insist(f"/blocks?parent={base}&cpu_ms=90", bundle).json()["id"], b"pay 2")
+    again = shop.call(f"/prepare?parent={old}", b"pay 2")
+    return again.status == 200 and again.body == shop.insist(f"/v1/blocks/{child}/bundle").body
 
 
 @case("long")
@@ -212,7 +213,7 @@ def lost_line_old_silence(net: Net) -> bool:
     gateway, _ = slow_chain(net)
     old = dict(enumerate(net.v))
     change_validators(net, old, [0, 1, 2, 3], 2)
-    until("it has followed", lambda: list(gateway.data.glob("epoch-2/whole-before-*")))
+    until("it has followed", lambda: list(gateway.data.glob("log/" + "0" * 20 + "-04*")))
     gateway.copy_disk()
     ids = [post(net, gateway, b"pay %d" % number, "cpu_ms=100")["id"] for number in range(4)]
     assert all(net.until_stored(gateway, block) for block in ids)

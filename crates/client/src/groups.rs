@@ -57,10 +57,13 @@ impl Client {
         all
     }
 
+    pub(crate) fn lists(&self, chain: &ChainName) -> [Vec<ValidatorIndex>; 2] {
+        self.with_group(chain, |group| [group.members.clone(), group.spares.clone()])
+    }
+
     /// The group and then its spares, as last seen, best records first.
     pub(crate) fn members(&self, chain: &ChainName) -> Vec<ValidatorIndex> {
-        let mut lists =
-            self.with_group(chain, |group| [group.members.clone(), group.spares.clone()]);
+        let mut lists = self.lists(chain);
         let peers = self.0.peers.lock();
         for list in &mut lists {
             list.sort_by_cached_key(|&member| peers.is_avoided(member));

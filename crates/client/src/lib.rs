@@ -6,6 +6,7 @@
 
 mod arrived;
 mod authorities;
+mod calls;
 mod chain_updates;
 mod chains;
 mod connections;
@@ -50,7 +51,7 @@ pub use authorities::BadAuthorities;
 pub use chain_updates::Basis;
 pub use connections::connections;
 pub use deliver::{Progress, Undelivered, is_saved};
-pub use draft::{Draft, Work, describes};
+pub use draft::{Draft, Work, chunk_root_among, describes};
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use lattice_producer::{
     begins_a_line, chosen,

@@ -17,21 +17,26 @@ impl Client {
     /// `Ok` if a third and one, who are synced, have not come far past the certificate's tick,
     /// and have not begun to count its day. It is `stale` if a third and one have.
     pub async fn confirm_recent(&self, saved: &SavedCertificate) -> Result<(), Error> {
+        self.confirm_tick(saved.tick).await
+    }
+
+    /// The same for any certificate of the tick `saved`.
+    pub async fn confirm_tick(&self, saved: u64) -> Result<(), Error> {
         let params = self.validator_set().params();
         let grace_ms = params.retention_ms / GRACE_SHARE;
         let covers = |(tick, asked): (u64, Instant)| {
-            tick <= saved.tick && asked.elapsed() < Duration::from_millis(grace_ms)
+            tick <= saved && asked.elapsed() < Duration::from_millis(grace_ms)
         };
         if self.0.recent_tick.lock().is_some_and(covers) {
             return Ok(());
         }
-        let too_high = saved.tick.saturating_add(VOTE_TICKS + 1 + grace_ms / params.tick_ms());
+        let too_high = saved.saturating_add(VOTE_TICKS + 1 + grace_ms / params.tick_ms());
         let ask = |at| async move {
             match self.status(at).await? {
                 status if !status.synced => Err(Code::NotSynced.because("it is not synced").into()),
                 status => Ok(status
                     .validator
-                    .is_none_or(|own| own.tick < too_high && own.unaged_tick <= saved.tick)),
+                    .is_none_or(|own| own.tick < too_high && own.unaged_tick <= saved)),
             }
         };
         let (asked, certain) = (Instant::now(), self.certain());
@@ -46,7 +51,7 @@ impl Client {
                 .because("the certificate is old, and so are its chunks")
                 .into());
         }
-        *self.0.recent_tick.lock() = Some((saved.tick, asked));
+        *self.0.recent_tick.lock() = Some((saved, asked));
         Ok(())
     }
 }

@@ -1,21 +1,19 @@
 //! What the gateway tells Prometheus. `deploy/alerts.yml` goes by these names.
 
-use super::{Gateway, ledger::Ledger};
+use super::Gateway;
 use lattice_http::server::metrics::metric;
 
 impl Gateway {
     pub(super) fn own_metrics(&self) -> String {
-        let ledger = self.ledger.borrow();
-        let (Ledger { counts, alive, .. }, is_ready) = (&*ledger, self.can_post(&ledger).is_ok());
-        let longest = alive.values().map(|block| block.since.elapsed()).max();
-        let waiting_s = longest.unwrap_or_default().as_secs_f64();
-        let archive = self.disk.archive.as_ref();
-        let [behind, lost] = archive.map_or([0; 2], |it| it.lacks(ledger.final_number()));
+        let state = self.state.borrow();
+        let (counts, is_ready) = (&state.counts, self.can_post(&state).is_ok());
+        let ((queued, waiting_s), newest) = (state.waiting(), state.core.final_number());
+        let [behind, lost] = self.archive.as_ref().map_or([0; 2], |it| it.lacks(newest));
         [
             metric("gateway_ready", "Whether it can take a post", u8::from(is_ready)),
-            metric("gateway_queued_blocks", "Accepted blocks that have not ended", alive.len()),
+            metric("gateway_queued_blocks", "Accepted blocks that have not ended", queued),
             metric("gateway_waiting_seconds", "The age of the oldest of them", waiting_s),
-            metric("gateway_final_number", "The newest final block", ledger.final_number()),
+            metric("gateway_final_number", "The newest final block", newest),
             metric("gateway_accepted_total", "Blocks accepted", counts.accepted),
             metric("gateway_final_total", "Blocks that became final", counts.finalized),
             metric("gateway_failed_total", "Blocks that have failed or were dropped", counts.dead),

@@ -1,6 +1,6 @@
 //! Remembering where validators have moved. A restart may else find nobody where the genesis says.
 
-use crate::{Gateway, disk::unsealed};
+use crate::{Gateway, folder::unsealed};
 use lattice_client::{Client, blocking};
 use lattice_protocol::{decode, encode};
 use std::{convert::Infallible, path::Path, time::Duration};
@@ -38,7 +38,7 @@ impl Gateway {
             for _ in 0..ROUNDS_BETWEEN_ASKS {
                 tokio::time::sleep(PAUSE).await;
                 let all = self.client.locations();
-                let (path, bytes) = (self.epoch.folder.join(FILE), encode(&all));
+                let (path, bytes) = (self.home.join(FILE), encode(&all));
                 if all != written && self.on_disk(move |it| it.write(&path, &bytes)).await.is_ok() {
                     written = all;
                 }

@@ -1,18 +1,16 @@
 //! Proofs, and the evidence that there is none yet.
 //!
-//! A few validators can say "not final" of any block, and the ledger may be old. So the gateway
+//! A few validators can say "not final" of any block, and the core may be behind. So the gateway
 //! says it only of a number above a final tip that is proven current just then. A stream of events only
 //! asks again, and is spared that.
 
-use super::{Gateway, ledger::Ledger, questions::Care};
+use super::{Gateway, State, questions::Care};
 use lattice_client::Error;
 use lattice_http::{Code, Problem, wire::BlockStatus};
-use lattice_protocol::{ChainName, Proof};
+use lattice_producer::{Answer, Ask, Event};
+use lattice_protocol::{ChainName, Proof, RulingKind};
 use std::time::Duration;
 use tokio::time::timeout;
-
-/// Nearly every proof has one relay header. A liar can add all later ones, and it stays genuine.
-pub(super) const MOST_KEPT_HEADERS: usize = 16;
 
 fn not_final(number: u64) -> Problem {
     Code::NotFinal.because(format!("block {number} is not final yet"))
@@ -26,22 +24,21 @@ fn as_due(problem: Problem) -> Problem {
 }
 
 impl Gateway {
-    /// A long proof is not kept, so the next reader gets another validator's.
+    /// The core has it before any reader does, so that no later answer contradicts it.
     pub(super) fn noted(&self, proof: Proof) -> Proof {
-        if self.ledger.borrow().proof(proof.ruling.block).is_some() {
-            return proof;
+        if self.state.borrow().proof(proof.ruling.block).is_none() {
+            self.change(|state| {
+                state.keep(&proof);
+                if proof.ruling.kind == RulingKind::Final && proof.header.chain == self.chain {
+                    let answer = Ok(Answer::Proof(proof.clone()));
+                    self.handle(state, Event::Answer(Ask::Final(proof.header.number), answer));
+                }
+            });
         }
-        self.change(|ledger| {
-            if proof.finality_certificate.headers.len() <= MOST_KEPT_HEADERS {
-                ledger.proven(&self.chain, &proof);
-            } else {
-                ledger.raise_by(&self.chain, &proof);
-            }
-        });
         proof
     }
 
-    /// The ledger's, or else `fetch`'s, unless a delivery brings it meanwhile.
+    /// One that is at hand, or else `fetch`'s, unless a delivery brings it meanwhile.
     async fn fetch_proof(
         &self,
         name: &ChainName,
@@ -49,8 +46,8 @@ impl Gateway {
         fetch: impl Future<Output = Result<Proof, Error>>,
     ) -> Result<Proof, Problem> {
         let mut known = None;
-        let is_known = |ledger: &Ledger| {
-            known = ledger.final_proof(name, number).cloned();
+        let is_known = |state: &State| {
+            known = state.final_proof(name, number).cloned();
             known.is_some()
         };
         tokio::select! {
@@ -75,8 +72,8 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Proof, Problem> {
         if *name == self.chain {
-            let is_final = self.until(wait, |ledger| ledger.final_number() >= number).await;
-            if !is_final && care != Care::Current && self.ledger.borrow().freshness.is_moving() {
+            let is_final = self.until(wait, |state| state.core.final_number() >= number).await;
+            if !is_final && care != Care::Current && self.is_moving() {
                 return Err(not_final(number));
             }
         } else if !wait.is_zero() {

@@ -3,7 +3,7 @@
 //! It keeps the newest that it has proven on disk. After each break in their answers it shows them its seal,
 //! and passes no denial on until some have confirmed that they have it.
 
-use crate::{Gateway, disk::unsealed};
+use crate::{Gateway, folder::unsealed};
 use lattice_client::{Client, Memory, blocking};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{ChainName, Digest, FinalityCertificate, Tip};
@@ -97,10 +97,10 @@ impl Gateway {
 
     /// Writes the newest block's proof if it is above number `after`, and gives its number.
     async fn write_proof(&self, after: u64) -> Option<u64> {
-        let number = Some(self.ledger.borrow().final_number()).filter(|it| *it > after)?;
+        let number = Some(self.final_number()).filter(|it| *it > after)?;
         let json =
-            serde_json::to_vec(self.ledger.borrow().final_proof(&self.chain, number)?).ok()?;
-        let path = self.epoch.folder.join(PROOF_FILE);
+            serde_json::to_vec(self.state.borrow().final_proof(&self.chain, number)?).ok()?;
+        let path = self.home.join(PROOF_FILE);
         self.on_disk(move |disk| disk.write(&path, &json)).await.ok().map(|()| number)
     }
 
@@ -110,7 +110,7 @@ impl Gateway {
         let memory = Some(self.client.memory().borrow()).filter(|it| is_due(&written, it));
         let Some(memory) = memory.map(|it| it.clone()) else { return };
         let json = serde_json::to_vec(&(self.client.validator_set().hash(), &memory));
-        let (path, json) = (self.epoch.folder.join(FILE), json.expect("it is plain data"));
+        let (path, json) = (self.home.join(FILE), json.expect("it is plain data"));
         if self.on_disk(move |disk| disk.write(&path, &json)).await.is_ok() {
             *written = memory.tips;
         }

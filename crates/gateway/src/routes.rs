@@ -2,12 +2,9 @@
 
 use super::{
     Gateway,
-    accept::Post,
-    crossing::{Newest, as_asked},
-    repeats::in_doubt,
-    rivals::has_another_head,
-    terms::{Wanted, unconfirmed},
-    wishes::{Asked, has_another_envelope},
+    posts::trial,
+    site::Newest,
+    wishes::{Asked, Wanted},
 };
 use axum::{
     Extension, Json, Router,
@@ -18,13 +15,13 @@ use axum::{
     response::Response,
     routing::post,
 };
-use lattice_client::{Work, blocking};
+use lattice_client::blocking;
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Connection, Hint, Path, Query, Reads, Site, receive},
+    server::{Binary, Connection, Path, Query, Site, receive},
     wire::{BlockStatus, Stage},
 };
-use lattice_mail::Opened;
+use lattice_producer::{Bundle, Post, Wishes, in_doubt};
 use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, PartCount};
 use serde::Deserialize;
 use std::{
@@ -41,8 +38,6 @@ use utoipa::{
 const START_TIME: Duration = Duration::from_secs(5);
 /// How long a post waits to hear that an outage is over.
 const LOOK_TIME: Duration = Duration::from_millis(500);
-/// For so much of an outage, a post that may be a repeat waits for the network. Then it is left in doubt.
-const OUTAGE_TIME: Duration = Duration::from_secs(20);
 const DEFAULT_WAIT_MS: u64 = 60_000;
 const LONGEST_WAIT_MS: u64 = 600_000;
 
@@ -148,122 +143,74 @@ async fn post_block(
     body: Body,
 ) -> Result<(StatusCode, Json<BlockStatus>), Problem> {
     let gateway = gateway.serving(&name)?;
-    let unread = |problem| gateway.unread(problem, options.parent.map(|id| gateway.twin_of(id)));
-    let waiting = gateway.limits.waits.take(1).map_err(unread)?;
+    let unread = |problem| gateway.unread(problem, options.parent);
+    let waiting = Arc::new(gateway.limits.waits.take(1).map_err(unread)?);
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
-    let arrived = Instant::now();
-    let look = gateway.catch_up();
-    let (received, _) =
-        tokio::join!(receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize), look);
-    let (bundle, mut upload) = received.map_err(unread)?;
-    if bundle.is_empty() {
+    let is_current = options.current != Some(false);
+    let began = is_current.then(|| gateway.knock());
+    let (bytes, upload) =
+        receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize).await.map_err(unread)?;
+    if bytes.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let mut was_placed = false;
-    let (gateway, answer) = loop {
-        let (gateway, turn) = upload.hold(gateway.clone().take_turn()).await.map_err(unread)?;
-        let (parent, taker) = (gateway.present_parent(options.parent).await, gateway.clone());
-        let mut post = Post {
-            bundle: bundle.clone(),
-            parent,
-            head: options.head,
-            rules: options.rules,
-            work: Work {
-                cpu_ms: options.cpu_ms.map(u32::from),
-                parts: options.parts.unwrap_or_default(),
-            },
-            arrived,
-            current: options.current,
-            prepared: None,
-            is_placed: false,
-        };
-        let accepted = tokio::spawn(async move {
-            let _turn = turn;
-            (taker.accept(&mut post).await, post, upload)
-        });
-        let (answer, post);
-        (answer, post, upload) = accepted.await.map_err(|error| Code::Internal.because(error))?;
-        // Only the network can say whether it repeats a final block, and a short outage may end.
-        // Without one, a second try sees the child that came during the first.
-        let may_learn = {
-            let ledger = gateway.ledger.borrow();
-            arrived.elapsed().max(ledger.freshness.outage()) < OUTAGE_TIME
-                && !(post.is_placed && was_placed)
-                && ledger.may_lack_first_try(&post)
-        };
-        was_placed = post.is_placed;
-        if !(may_learn && answer.as_ref().is_err_and(|doubt| doubt.code == Code::Internal)) {
-            break (gateway, answer);
-        }
-        upload.hold(tokio::time::sleep(OUTAGE_TIME / 40)).await.map_err(unread)?;
+    let limit_ms = options.wait.map_or(0, |_| options.wait_ms.unwrap_or(DEFAULT_WAIT_MS));
+    let (hold_ms, upload) = (limit_ms.min(LONGEST_WAIT_MS), Arc::new(upload));
+    let end = Instant::now() + Duration::from_millis(hold_ms);
+    let enter = async {
+        let (parent, wishes) = (options.parent, options.wishes());
+        let place = gateway.places.clone().acquire_owned().await;
+        let (_turn, post) = tokio::join!(
+            gateway.turn.lock(),
+            blocking(move || Post::new(Bundle::new(bytes), parent))
+        );
+        let post = Post { wishes, is_current, began, hold_ms, ..post };
+        gateway.may_pass(&post).await?;
+        let room = Box::new((place, upload.clone(), waiting.clone()));
+        Ok::<_, Problem>((gateway.hand_over(post.clone(), room), post))
     };
-    let has_mail = answer.as_ref().is_ok_and(|it| it.header.mail.is_some());
-    let asked = match options.wait.filter(|_| has_mail) {
-        Some(_) => blocking(move || Opened::new(&bundle).ok().as_ref().map(Asked::of)).await,
-        None => {
-            drop(bundle);
-            None
-        }
+    let (reply, post) = upload.hold(enter).await.map_err(unread)??;
+    let reply = reply.await;
+    let gateway = gateway.newest();
+    let answer = gateway.accepted(&post, reply).await;
+    let asked = match options.wait.filter(|_| post.mail.is_some() && answer.is_ok()) {
+        Some(_) => Asked::in_bundle(post.bundle.bytes().clone()).await,
+        None => None,
     };
+    let post = trial(&{ post });
     drop(upload);
     let mut status = match answer {
         Ok(status) => status,
-        Err(no) => return Err(waiting.hold(gateway.outwait_rival(no.clone())).await.unwrap_or(no)),
+        Err(no) => {
+            gateway.count_refusal(&no);
+            return Err(waiting.hold(gateway.outwait_rival(post, no.clone())).await.unwrap_or(no));
+        }
     };
-    let awaited = match options.wait {
-        None => Stage::Received,
-        Some(Awaited::Saved) => Stage::Saved,
-        Some(Awaited::Final) => Stage::Final,
-    };
-    let limit = options.wait.map_or(0, |_| options.wait_ms.unwrap_or(DEFAULT_WAIT_MS));
-    let (limit, began) = (Duration::from_millis(limit.min(LONGEST_WAIT_MS)), Instant::now());
-    status = waiting
-        .hold(gateway.firm(status.clone(), limit))
-        .await
-        .map_err(|_| unconfirmed(&status))??;
+    let awaited = options.wait.map_or(Stage::Received, Stage::from);
     if status.stage < awaited {
         // The block is accepted, so whatever cuts the wait short, the answer is its status.
-        let (id, limit) =
-            (status.replaces.unwrap_or(status.id), limit.saturating_sub(began.elapsed()));
-        let reached = gateway.across(|it| async move {
-            Some(as_asked(it.reached(it.present_id(id).await, awaited, limit).await?, id))
-        });
-        status = waiting.hold(reached).await.ok().flatten().unwrap_or(status);
+        let reached =
+            gateway.reached(&status, awaited, end.saturating_duration_since(Instant::now()));
+        status = waiting.hold(reached).await.unwrap_or(status);
     }
-    if status.stage == Stage::Expired {
-        let twin = gateway.newest().final_twin(&status).await.map_err(|why| {
-            if why.code.is_passing() { in_doubt(&why, status.parent) } else { why }
-        })?;
-        let twin = twin.ok_or_else(|| Code::Expired.because(status.reason.unwrap_or_default()))?;
-        if asked.is_some_and(|asked| !asked.is_met_by(&twin.header)) {
-            return Err(has_another_envelope(&twin.header));
-        }
-        if options.head.is_some_and(|head| head != twin.header.head) {
-            if twin.header.mail != status.header.mail {
-                return Err(has_another_envelope(&twin.header));
-            }
-            return Err(has_another_head(&BlockStatus::ruled(&twin)));
-        }
-        status = as_asked(BlockStatus::ruled(&twin), status.replaces.unwrap_or(status.id));
-    }
-    if status.stage > Stage::Expired {
-        let code = if status.stage.is_dead() { Code::BlockFailed } else { Code::Dropped };
-        let reason = status.reason.as_deref().unwrap_or_default();
-        let problem = code.because(format!("the block is {}: {reason}", status.stage));
-        return Err(Problem { block: Some(Box::new(status)), ..problem });
-    }
-    let mut status = gateway.with_place_in_queue(status);
-    let is_current = gateway.newest().ledger.borrow().freshness.is_current_for(arrived);
-    if !is_current && options.current != Some(false) && !status.stage.is_end() {
-        status.at_least = true;
-        let next = status.waiting_for.map(|next| format!("; as last heard, for {next}"));
-        status.waiting_for = Some(format!(
-            "the validators to answer, so it may have come further{}",
-            next.unwrap_or_default()
-        ));
-    }
+    let status = gateway.with_place_in_queue(Gateway::verdict(&post, asked, status)?);
     Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))
+}
+
+impl From<Awaited> for Stage {
+    fn from(awaited: Awaited) -> Self {
+        match awaited {
+            Awaited::Saved => Self::Saved,
+            Awaited::Final => Self::Final,
+        }
+    }
+}
+
+impl Options {
+    fn wishes(&self) -> Wishes {
+        let (rules, cpu_ms) = (self.rules.and_then(Wanted::hash), self.cpu_ms.map(u32::from));
+        Wishes { head: self.head, rules, cpu_ms, parts: self.parts.unwrap_or_default() }
+    }
 }
 
 impl Gateway {
@@ -277,19 +224,28 @@ impl Gateway {
 
     /// A start or a recovery that the poster has just seen should not cost it a 503.
     pub(super) async fn catch_up(&self) {
-        self.until(START_TIME, |ledger| ledger.terms.is_ok()).await;
-        self.until(LOOK_TIME, |ledger| ledger.readiness().is_ok()).await;
+        self.until(START_TIME, |state| state.core.has_surveyed()).await;
+        self.until(LOOK_TIME, |state| self.is_synced(state).is_ok()).await;
     }
 
-    async fn reached(&self, id: BlockId, stage: Stage, limit: Duration) -> Option<BlockStatus> {
-        let Some(own) = self.ledger.borrow().status(id) else {
-            // A repeat of a block that an earlier run got onto the relay chain.
-            return Reads::block(self, id, stage, limit, Hint { hint: true }).await.ok();
+    /// The answer to a post that is turned away before its bundle is looked at. It may be a repeat.
+    fn unread(&self, problem: Problem, parent: Option<BlockId>) -> Problem {
+        let may_have_child = |id: &BlockId| {
+            let id = self.heir_of(*id);
+            !self.state.borrow().core.is_childless(id, self.now_ms())
+                || self.inheritance.readiness().is_err()
         };
-        tokio::select! {
-            _ = self.until(limit, |ledger| ledger.has_reached(id, stage)) => {}
-            () = self.obstructed(own.number) => {}
+        match parent.filter(may_have_child).filter(|_| problem.code.is_passing()) {
+            Some(parent) => {
+                in_doubt(&problem.detail, parent).retry_in(problem.retry_after_ms.unwrap_or(1000))
+            }
+            None => problem,
         }
-        self.ledger.borrow().status(id)
+    }
+
+    fn count_refusal(&self, refusal: &Problem) {
+        if refusal.code.is_passing() && refusal.code != Code::Contested {
+            self.change(|state| state.counts.turned_away += 1);
+        }
     }
 }

@@ -8,6 +8,32 @@ use lattice_http::{Code, Problem};
 use lattice_mail::{Leeway, Mailbox, Opened};
 use lattice_protocol::{Digest, Header, Mail};
 
+/// The rules that a post asks for.
+#[derive(Clone, Copy, serde::Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) enum Wanted {
+    Newest,
+    /// Of the terms, or of their module.
+    Hash(Digest),
+}
+
+impl TryFrom<String> for Wanted {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match text.as_str() {
+            "newest" => Ok(Self::Newest),
+            _ => text.parse().map(Self::Hash).map_err(|_| "it is 64 hex digits, or `newest`"),
+        }
+    }
+}
+
+impl Wanted {
+    pub fn hash(self) -> Option<Digest> {
+        if let Self::Hash(hash) = self { Some(hash) } else { None }
+    }
+}
+
 pub(super) struct Asked {
     leeway: Leeway,
     body: Digest,
@@ -17,6 +43,10 @@ pub(super) struct Asked {
 impl Asked {
     pub fn of(Opened { envelope, body, mailbox }: &Opened) -> Self {
         Self { leeway: envelope.leeway, body: Mail::hash_of(body), mailbox: mailbox.clone() }
+    }
+
+    pub async fn in_bundle(bundle: bytes::Bytes) -> Option<Self> {
+        lattice_client::blocking(move || Opened::new(&bundle).ok().as_ref().map(Self::of)).await
     }
 
     pub fn is_met_by(&self, header: &Header) -> bool {

@@ -1,21 +1,20 @@
 //! A gateway's data directory of versions 1 to 3 becomes one of version 4. The old one is only read.
 //!
-//! Queued blocks stay signed for their own epoch. The new gateway signs them again as it starts, as it
-//! does whenever its chain has moved, and so finds out which of them have become final.
+//! Queued blocks keep their old headers. The new gateway posts them to itself as it starts, and so finds out
+//! which of them have become final.
 
 use crate::{
     disk::files_in,
     estate::copy_tree,
     frozen::{FirstHeader, KeySigned},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
-use lattice_client::Draft;
 use lattice_files as files;
-use lattice_protocol::{
-    BlockId, ChainName, Digest, SignedHeader, SigningKey, ValidatorSet, decode,
-};
+use lattice_gateway::Estate;
+use lattice_protocol::{BlockId, ChainName, Digest, Header, SignedHeader, ValidatorSet, decode};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
     sync::Arc,
@@ -74,11 +73,10 @@ fn lock(home: &Path) -> anyhow::Result<(File, String)> {
     Ok((file, text))
 }
 
-/// Makes `new` appear whole or not at all. `network` is of version 4. Only version 1 needs the `key`.
+/// Makes `new` appear whole or not at all. `network` is of version 4.
 pub fn move_gateway(
     (old, new): (&Path, &Path),
     network: &Arc<ValidatorSet>,
-    key: Option<&SigningKey>,
 ) -> anyhow::Result<Moved> {
     let (homes, shown) = (homes(old)?, old.display());
     let locks = homes.iter().map(|home| lock(home)).collect::<anyhow::Result<Vec<_>>>()?;
@@ -89,9 +87,10 @@ pub fn move_gateway(
         [FIRST_FORMAT, LATER_FORMAT].contains(&format),
         "{shown} has format {format}, and is not of versions 1 to 3"
     );
-    let Some(epoch) = network.ancestry().find(|it| it.hash() == genesis) else {
-        bail!("{shown} belongs to the genesis {genesis}, which the given one does not follow")
-    };
+    ensure!(
+        network.ancestry().any(|it| it.hash() == genesis),
+        "{shown} belongs to the genesis {genesis}, which the given one does not follow"
+    );
     ensure!(
         !old.join("import").exists(),
         "{shown} holds a backup in `import`; move it out, and migrate it too"
@@ -105,76 +104,80 @@ pub fn move_gateway(
     ensure!(is_apart, "the new directory must lie outside {shown}, which is only read");
 
     let staged = new.with_added_extension("migrating");
-    for unfinished in [staged.clone(), staged.with_added_extension(files::UNFINISHED)] {
-        _ = fs::remove_dir_all(unfinished);
-    }
-    let first = (format == FIRST_FORMAT).then_some((epoch, key));
-    let (drafts, damaged) = queue(&homes, first)?;
-    lattice_gateway::found(&staged, network.clone(), &chain, &drafts, &[])?;
-    for path in &damaged {
-        files::replace(
-            &staged.join("queue").join(path.file_name().unwrap_or_default()),
-            b"",
-            files::PRIVATE,
-        )?;
-    }
+    _ = fs::remove_dir_all(&staged);
+    let (estate, damaged) = estate(&homes, format == FIRST_FORMAT)?;
+    lattice_gateway::found(&staged, network, &chain, &estate)?;
     // Today's gateway reads these as they are.
     copy_tree(&old.join("mail"), &staged.join("mail"))?;
-    homes.iter().try_for_each(|home| copy_tree(&home.join("dead"), &staged.join("dead")))?;
-    for (home, name) in homes
-        .iter()
-        .flat_map(|it| ["twins.json", "twins.copy", "archive-path"].map(|name| (it, name)))
-    {
-        if home.join(name).exists() {
-            files::replace(&staged.join(name), &fs::read(home.join(name))?, files::PRIVATE)?;
-        }
+    if let Ok(note) = fs::read(old.join("archive-path")) {
+        files::replace(&staged.join("archive-path"), &note, files::PRIVATE)?;
     }
     fs::rename(&staged, new).with_context(|| format!("cannot make {}", new.display()))?;
     files::sync(files::folder_of(new))?;
-    Ok(Moved { chain, queued: drafts.len(), damaged })
+    Ok(Moved { chain, queued: estate.queue.len(), damaged })
 }
 
-/// The queued blocks, and the files that are damaged. A header of version 1 has other bytes today, so
-/// it is signed again for its `first` epoch.
-fn queue(
-    homes: &[PathBuf],
-    first: Option<(&ValidatorSet, Option<&SigningKey>)>,
-) -> anyhow::Result<(Vec<Draft>, Vec<PathBuf>)> {
-    let is_a_blocks = |path: &PathBuf| {
-        let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
-        parts.is_some_and(|(number, id)| {
-            number.parse::<u64>().is_ok() && id.parse::<BlockId>().is_ok()
-        })
-    };
-    let (mut drafts, mut damaged) = (Vec::new(), Vec::new());
-    let paths = homes
-        .iter()
-        .map(|home| files_in(&home.join("queue")))
-        .collect::<anyhow::Result<Vec<_>>>()?;
-    for path in paths.into_iter().flatten().filter(is_a_blocks) {
-        let file = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let parts: Option<(SignedHeader, Bytes, Option<u64>)> = match first {
-            None => unsealed(&file).and_then(|bytes| decode(bytes).ok()),
-            Some((epoch, key)) => {
-                let key = key.context(
-                    "a queue of version 1 must be signed again, so give the gateway's --key",
-                )?;
-                let parts = unsealed(&file)
-                    .and_then(|it| decode::<(KeySigned<FirstHeader>, _, _)>(it).ok());
-                parts.map(|((header, ..), bundle, terms)| {
-                    (SignedHeader::new(epoch, key, header.into()), bundle, terms)
-                })
-            }
-        };
-        match parts {
-            Some((header, bundle, chain_updates)) => {
-                drafts.push(Draft { header, bundle, chain_updates, key: None })
-            }
-            None => damaged.push(path),
+fn block_named(path: &Path) -> Option<(u64, BlockId)> {
+    let (number, id) = path.file_name()?.to_str()?.split_once('-')?;
+    number.parse().ok().zip(id.parse().ok())
+}
+
+fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A header of the `first` version has other bytes today.
+fn queued(file: &[u8], is_first: bool) -> Option<(Header, Bytes)> {
+    let bytes = unsealed(file)?;
+    Some(if is_first {
+        let ((header, ..), bundle, _): (KeySigned<FirstHeader>, _, Option<u64>) =
+            decode(bytes).ok()?;
+        (header.into(), bundle)
+    } else {
+        let (header, bundle, _): (SignedHeader, _, Option<u64>) = decode(bytes).ok()?;
+        (header.body, bundle)
+    })
+}
+
+/// The list has no checksum, so each pair counts by itself. Its sealed copy has the last word.
+fn twins(home: &Path) -> Vec<(BlockId, BlockId)> {
+    let [list, copy] =
+        ["twins.json", "twins.copy"].map(|it| fs::read(home.join(it)).unwrap_or_default());
+    let parse =
+        |pair: &[u8]| serde_json::from_slice::<BTreeMap<_, _>>(&[b"{", pair, b"}"].concat());
+    let both = [&list, unsealed(&copy).unwrap_or_default()];
+    both.into_iter()
+        .flat_map(|it| it.split(|byte| b"{,}".contains(byte)))
+        .flat_map(parse)
+        .flatten()
+        .collect()
+}
+
+/// With the queue's files that are damaged.
+fn estate(homes: &[PathBuf], is_first: bool) -> anyhow::Result<(Estate, Vec<PathBuf>)> {
+    let (mut estate, mut damaged) = (Estate::default(), Vec::new());
+    for home in homes {
+        for path in files_in(&home.join("dead"))?.into_iter().filter(|it| block_named(it).is_some())
+        {
+            estate
+                .dead
+                .extend(unsealed(&read(&path)?).and_then(|it| serde_json::from_slice(it).ok()));
         }
+        for path in
+            files_in(&home.join("queue"))?.into_iter().filter(|it| block_named(it).is_some())
+        {
+            match queued(&read(&path)?, is_first) {
+                Some(block) => estate.queue.push(block),
+                None => damaged.push(path),
+            }
+        }
+        estate.twins.extend(twins(home));
     }
-    damaged.retain(|path| {
-        !drafts.iter().any(|it| path.to_string_lossy().ends_with(&it.id().to_string()))
-    });
-    Ok((drafts, damaged))
+    // A crash may have come between the record of an end and the file's removal. Only a drop can be undone.
+    let has_failed = |id| estate.dead.iter().any(|it| it.id == id && it.stage.is_dead());
+    estate.queue.retain(|(header, _)| !has_failed(header.id()));
+    let is_known = |id| has_failed(id) || estate.queue.iter().any(|it| it.0.id() == id);
+    damaged.retain(|path| block_named(path).is_some_and(|(_, id)| !is_known(id)));
+    estate.damaged = damaged.iter().filter_map(|path| block_named(path)).collect();
+    Ok((estate, damaged))
 }

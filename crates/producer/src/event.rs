@@ -11,7 +11,8 @@ use crate::{
 use lattice_http::{Problem, wire::BlockStatus};
 use lattice_mail::Opened;
 use lattice_protocol::{
-    BlockId, Digest, Head, Header, Mail, PartCount, Proof, SignedHeader, ValidatorIndex,
+    BlockId, Digest, Head, Header, Mail, PartCount, Proof, RulesInfo, SignedHeader, Tip,
+    ValidatorIndex,
 };
 
 /// The edge's name for a post that waits for its reply.
@@ -30,6 +31,43 @@ pub struct Post {
     pub wishes: Wishes,
     /// Whether it must go by all that was final when it arrived.
     pub is_current: bool,
+    /// When its request [began](Event::Knock), if that was before its bundle had come.
+    pub began: Option<Moment>,
+    pub purpose: Purpose,
+    /// How long it may wait for its terms to be certain, if that is longer than usual.
+    pub hold_ms: u64,
+    /// Whether [`Job::Stage`] must succeed before it is taken.
+    pub needs_room: bool,
+    /// The same for [`Job::Vet`].
+    pub needs_vetting: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Purpose {
+    #[default]
+    Block,
+    /// An earlier release has accepted it, so no limit of the queue keeps it out.
+    Inherited,
+    /// Nothing is taken. It asks for the [`Place`] that its body would get.
+    Trial,
+    /// The same, once a quorum has listed whether they hold that body there.
+    Search,
+}
+
+impl Purpose {
+    pub fn is_trial(self) -> bool {
+        matches!(self, Self::Trial | Self::Search)
+    }
+}
+
+/// Where a body would go.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "it is passed on at once")]
+pub enum Place {
+    /// With the terms that it may have there, newest first.
+    Free(Tip, Vec<RulesInfo>),
+    /// This block has it there already.
+    Taken(Header),
 }
 
 impl Post {
@@ -44,6 +82,11 @@ impl Post {
             parent,
             wishes: Wishes::default(),
             is_current: true,
+            began: None,
+            purpose: Purpose::Block,
+            hold_ms: 0,
+            needs_room: false,
+            needs_vetting: false,
         }
     }
 }
@@ -51,6 +94,8 @@ impl Post {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Event {
+    /// A post has begun to arrive, so its look can go on beside its upload.
+    Knock,
     Post(Ticket, Post),
     /// An error is either a verified denial or has a passing code.
     Answer(Ask, Result<Answer, Problem>),
@@ -61,6 +106,14 @@ pub enum Event {
     /// A batch could not be written. The edge goes on trying, so it may yet be.
     DiskFails,
     Links(Links),
+    /// A reader has been told that this block is included.
+    Seen(Tip),
+    /// The relay chain has ended this block, which a post names as its parent.
+    Failed(Tip),
+    /// An operator drops all posts from this number on.
+    GiveUp(u64),
+    /// Validators know a block of the chain that is neither queued here nor included.
+    Stray,
     /// The time of [`Producer::wake_ms`](crate::Producer::wake_ms) has come.
     Timer,
 }
@@ -68,8 +121,9 @@ pub enum Event {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "it is passed on at once")]
 pub enum Action {
-    /// Each post gets exactly one.
+    /// Each post gets exactly one, unless it is a trial that is placed.
     Reply(Ticket, Result<Receipt, Problem>),
+    Placed(Ticket, Place),
     /// A post has reached another stage, or has got another block.
     Tell(BlockStatus),
     /// Batches are written in this order. Each ends in [`Event::Synced`].
@@ -105,6 +159,10 @@ pub enum Ask {
     /// What a quorum of this epoch [lists](crate::recover::Lists) above the final tip. `expired` says
     /// that the epoch has retired.
     Held(u32),
+    /// The same of the present epoch, at this moment or later.
+    HeldSince(Moment),
+    /// A third and one's word that the chain's terms, as they are known here, refuse this block.
+    Refusal(BlockId),
     /// The bundle of a block that this epoch may have stored. A denial says that too few hold it, or that
     /// a dispute or a lapse has ended the block.
     Stored(u32, BlockId),
@@ -123,6 +181,7 @@ pub enum Answer {
         spares: Vec<ValidatorIndex>,
     },
     Recent,
+    Refusal(String),
     /// `is_oldest` if no earlier epoch that still serves has had the chain.
     Held {
         headers: Vec<SignedHeader>,
@@ -138,6 +197,10 @@ pub enum Job {
     Encode { bundle: Bundle, validators: usize },
     /// It fails with `invalid-block` or `too-slow` where a backer would.
     Rules(Run),
+    /// Gives the bundle its room on the disk, so that a full disk refuses a post before it is taken.
+    Stage(Bundle),
+    /// Checks what the relay chain will check of a bundle's envelope, or of its lack of one.
+    Vet { bundle: Bundle, number: u64, parent: BlockId, rules: Digest, parts: PartCount },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -148,12 +211,22 @@ pub struct Run {
     pub parent_head: Head,
     pub cpu_ms: Option<u32>,
     pub parts: PartCount,
+    pub has_mail: bool,
     /// Backers have declined it, so it gets only its declared time, without their margin.
     pub is_suspect: bool,
+}
+
+impl Run {
+    pub(crate) fn of(header: &Header, bundle: Bundle, is_suspect: bool) -> Self {
+        let Header { number, rules, parent_head, cpu_ms, parts, .. } = *header;
+        let has_mail = header.mail.is_some();
+        Self { bundle, number, rules, parent_head, cpu_ms, parts, has_mail, is_suspect }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum Output {
     ChunkRoot(Digest),
     Head(Head),
+    Done,
 }

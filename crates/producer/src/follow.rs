@@ -7,6 +7,7 @@ use crate::{
     view::{End, Proven},
 };
 use lattice_http::{Code, Problem};
+use lattice_protocol::Tip;
 
 /// Proofs that are waited for at once. Each holds a connection.
 const MOST_POLLS: usize = 64;
@@ -20,8 +21,15 @@ impl Producer {
         if let Ask::Look(began) = ask {
             self.looks.answer(began, answer.as_ref().map(drop).map_err(Clone::clone), now_ms);
         }
+        if let Ask::Bundle(key, _) = ask {
+            self.note_reading(key, answer.is_ok());
+        }
         match (ask, answer) {
-            (_, Ok(Answer::Chain(proven))) => self.view.hear(proven, ask != Ask::News, now_ms),
+            (_, Ok(Answer::Chain(proven))) => self.hear(proven, ask != Ask::News),
+            (Ask::HeldSince(_), Ok(Answer::Held { headers, .. })) => {
+                self.note_strays(headers);
+                return self.keep_answer(ask, Ok(Answer::Recent));
+            }
             (Ask::Final(_), Ok(Answer::Proof(proof))) => self.view.add_proof(proof),
             (Ask::Final(number), Err(why)) if why.code == Code::Expired => {
                 self.view.add_expired(number)
@@ -42,6 +50,30 @@ impl Producer {
             (_, answer) => return self.keep_answer(ask, answer),
         }
         self.asks.close(&ask);
+    }
+
+    fn hear(&mut self, new: Proven, is_current: bool) {
+        // After a gap, liars can choose any height of those that were missed.
+        let is_later = self.proven().is_none_or(|old| old.age() < new.age());
+        if is_later && !is_current && !self.view.is_fresh(self.now.ms()) && self.is_gateway {
+            self.looks.doubt(self.now, self.view.rose_ms);
+        }
+        self.view.hear(new, is_current, self.now.ms());
+    }
+
+    /// What a reader has been told is included, a post may not get a sibling of.
+    pub(crate) fn note_seen(&mut self, block: Tip) {
+        let known = self.proven().map(|proven| self.view.included_tip(proven));
+        let is_news = known.is_some_and(|it| block.number >= it.number && block != it);
+        if is_news && !self.queue.is_live(block.into()) {
+            self.doubt();
+        }
+    }
+
+    pub(crate) fn doubt(&mut self) {
+        if self.is_gateway {
+            self.looks.doubt(self.now, self.now.ms());
+        }
     }
 
     /// Even a denial is asked again, since the chain moves and a disk may heal.

@@ -8,6 +8,7 @@
 mod admit;
 pub mod deliver;
 mod event;
+mod facts;
 mod follow;
 mod invariants;
 mod log;
@@ -21,7 +22,9 @@ mod terms;
 mod view;
 mod wants;
 
-pub use event::{Action, Answer, Ask, Event, Job, Output, Post, Run, Ticket};
+pub use admit::{disk_fails, failed, in_doubt};
+pub use event::{Action, Answer, Ask, Event, Job, Output, Place, Post, Purpose, Run, Ticket};
+pub use facts::Listed;
 pub use log::{Batch, Synced};
 pub use queue::Receipt;
 pub use record::{Bundle, Cause, Key, LOG_VERSION, PostId, Record, Signed, Wishes};
@@ -30,7 +33,6 @@ pub use view::{Moment, Proven, begins_a_line};
 
 use admit::{Arrival, Spent};
 use deliver::{Config, Deliveries};
-use lattice_http::{Code, Problem};
 use lattice_mail::Senders;
 use lattice_protocol::{ChainName, SigningKey};
 use log::{Log, Written};
@@ -46,6 +48,8 @@ pub struct Producer {
     chain: ChainName,
     key: SigningKey,
     config: Config,
+    /// Its replies are promises to a team. The library is its own team, and has no disk.
+    is_gateway: bool,
     rng: StdRng,
     now: Moment,
     log: Log,
@@ -94,6 +98,7 @@ impl Producer {
             chain,
             key,
             config: Config::default(),
+            is_gateway: true,
             rng: StdRng::seed_from_u64(seed),
             now: Moment::default(),
             log: Log::default(),
@@ -121,6 +126,7 @@ impl Producer {
     pub fn handle(&mut self, now_ms: u64, event: Event) {
         self.now = self.now.next(now_ms);
         match event {
+            Event::Knock => self.looks.insist(self.now),
             Event::Post(ticket, post) => self.arrivals.push(Arrival::new(ticket, post, self.now)),
             Event::Answer(ask, answer) => self.note_answer(ask, answer),
             Event::Ran(job, output) => {
@@ -137,6 +143,10 @@ impl Producer {
             Event::Synced(synced) => self.log.note_synced(synced),
             Event::DiskFails => self.log.note_failure(),
             Event::Links(links) => self.deliveries.links = links,
+            Event::Seen(block) => self.note_seen(block),
+            Event::Failed(block) => self.note_flawed(block),
+            Event::GiveUp(number) => self.give_up_from(number),
+            Event::Stray => self.suspect_strays(),
             Event::Timer => {}
         }
         self.advance();
@@ -150,20 +160,6 @@ impl Producer {
     /// When [`Event::Timer`] is due, unless another event comes first.
     pub fn wake_ms(&self) -> u64 {
         self.wake_ms
-    }
-
-    /// The newest state of the chain that it has seen, once it has had a current look.
-    pub fn proven(&self) -> Option<&Proven> {
-        self.view.proven().map(|proven| &**proven)
-    }
-
-    /// Why every new post would be refused now, if it would. A full queue does not count.
-    pub fn readiness(&self, now_ms: u64) -> Result<(), Problem> {
-        let unheard = || Code::NotSynced.because("the gateway has not heard of its chain lately");
-        let proven = self.proven().filter(|_| self.view.is_fresh(now_ms)).ok_or_else(unheard)?;
-        terms::may_take(&proven.chain, self.key.public())?;
-        self.may_extend(proven, None)?;
-        if self.log.is_failing() { Err(admit::disk_fails()) } else { Ok(()) }
     }
 
     fn advance(&mut self) {
@@ -209,7 +205,7 @@ impl Producer {
 
     fn apply(&mut self, record: Record, written: Written) {
         match record {
-            Record::Bundle { .. } => {}
+            Record::Bundle { .. } => self.note_reading(record.key(), true),
             Record::Mail(fact) => self.mail.recall(fact),
             Record::Signed(signed) => {
                 self.note_queued(&signed.header);

@@ -40,6 +40,11 @@ impl Log {
         Written(self.sent + 1)
     }
 
+    /// That of all records so far.
+    pub fn newest(&self) -> Written {
+        Written(self.sent + u64::from(!self.unsent.is_empty()))
+    }
+
     pub fn unsent(&self) -> usize {
         self.unsent.len()
     }

@@ -23,6 +23,8 @@ pub(crate) struct Path {
     offered: BTreeMap<u64, (Line, Option<BlockId>)>,
     /// Live posts that cannot end before somebody brings an ancestor.
     stranded: BTreeSet<PostId>,
+    /// Live posts above an ancestor that the log has lost without a trace.
+    above_a_gap: BTreeSet<PostId>,
     pub top: Option<Top>,
 }
 
@@ -67,6 +69,11 @@ impl Path {
         self.offered.iter().map(|(&number, &(line, block))| (PostId { number, line }, block))
     }
 
+    /// Lowest first.
+    pub fn above_a_gap(&self) -> &BTreeSet<PostId> {
+        &self.above_a_gap
+    }
+
     pub fn is_stranded(&self, post: PostId) -> bool {
         self.stranded.contains(&post)
     }
@@ -92,7 +99,12 @@ impl Producer {
         }
         for (post, entry) in self.queue.open() {
             let is_loose = !self.queue.is_live(entry.parent) || self.path.is_stranded(entry.parent);
-            if post.number > top.post.number + 1 && is_loose {
+            let is_lost = entry.newest().signed.is_on_own && self.queue.has_no_trace(entry.parent);
+            if post.number <= top.post.number + 1 {
+                continue;
+            } else if is_lost || self.path.above_a_gap.contains(&entry.parent) {
+                self.path.above_a_gap.extend(self.queue.is_live(post).then_some(post));
+            } else if is_loose {
                 self.path.stranded.insert(post);
             }
         }
@@ -179,8 +191,10 @@ impl Producer {
 
     /// Stops offering a post and its descendants, which frees its parent.
     pub(crate) fn drop_post(&mut self, post: PostId, cause: Cause) {
+        // A rival or an order may have ended it, which its replacement must go by.
+        self.doubt();
         let inherited = match cause {
-            Cause::Barred(_) | Cause::BarredAncestor => Cause::BarredAncestor,
+            Cause::Barred(_) | Cause::Slow(_) | Cause::BarredAncestor => Cause::BarredAncestor,
             _ => Cause::FailedAncestor,
         };
         let family = self.queue.descendants(post).into_iter().map(|it| (it, inherited.clone()));

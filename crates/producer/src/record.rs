@@ -110,6 +110,10 @@ pub struct Signed {
     /// The module of the terms that it names.
     pub module: Digest,
     pub wishes: Wishes,
+    /// Its parent was in this queue, so a log without that has lost it.
+    pub is_on_own: bool,
+    /// Its terms were not in force yet, so a start that has not had a look cannot confirm it.
+    pub is_early: bool,
 }
 
 impl Signed {
@@ -125,11 +129,13 @@ pub enum Cause {
     Flaw(String),
     /// The relay chain has ended its block.
     Ruled(RulingKind),
-    /// The chain's terms, or its backers' clocks, leave it no way.
+    /// The chain's terms, or an operator, leave it no way.
     Barred(String),
     /// An ancestor's block has a flaw or a ruling.
     FailedAncestor,
     BarredAncestor,
+    /// Its backers decline it for its time.
+    Slow(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -153,7 +159,7 @@ pub enum Record {
     Recovered {
         epoch: u32,
     },
-    /// That record could not be read.
+    /// That record could not be read. A bundle's is only given to a start, and never written.
     Lacks(Key),
     /// An operator has let another post take its place.
     GivenUp(Key),
@@ -188,7 +194,7 @@ impl Key {
         self.0[0] == SIGNED
     }
 
-    pub(crate) fn number(self) -> u64 {
+    pub fn number(self) -> u64 {
         u64::from_be_bytes(*self.0[1..].first_chunk().expect("a key has a number"))
     }
 

@@ -39,12 +39,14 @@ impl Producer {
         draft: Draft,
     ) -> Option<Result<Signed, Problem>> {
         let Draft { turn, post, parent, terms, bundle, wishes, head, mail } = draft;
-        let RulesInfo { hash: rules, module, .. } = terms;
+        let rules = terms.hash;
         let (number, Wishes { cpu_ms, parts, .. }) = (post.number, wishes);
         let encoded = self.encode(proven, &bundle);
         let ran = head.map(|head| Ok(Output::Head(head))).or_else(|| {
             let (bundle, parent_head) = (bundle.clone(), parent.head);
-            let run = Run { bundle, number, rules, parent_head, cpu_ms, parts, is_suspect: false };
+            let (has_mail, is_suspect) = (mail.is_some(), false);
+            let run =
+                Run { bundle, number, rules, parent_head, cpu_ms, parts, has_mail, is_suspect };
             self.jobs.want(Job::Rules(run))
         });
         let (head, chunk_root) = match (ran?, encoded?) {
@@ -70,13 +72,26 @@ impl Producer {
             parts,
             mail,
         };
-        Some(Ok(Signed {
-            turn,
+        Some(Ok(Signed { turn, ..self.new_turn(proven, header, &bundle, wishes) }))
+    }
+
+    /// The record of a block with which a post joins the queue.
+    pub(crate) fn new_turn(
+        &self,
+        proven: &Proven,
+        header: Header,
+        bundle: &Bundle,
+        wishes: Wishes,
+    ) -> Signed {
+        Signed {
+            turn: self.queue.next_turn(),
             epoch: proven.epoch(),
-            header,
             bundle: bundle.hash(),
-            module,
+            module: proven.chain.rules_of(&header).module,
             wishes,
-        }))
+            is_on_own: self.queue.get(PostId::parent_of(&header)).is_some(),
+            is_early: proven.chain.schedule.first().is_some_and(|it| it.hash != header.rules),
+            header,
+        }
     }
 }

@@ -43,10 +43,6 @@ impl<K: Ord + Clone, V: Clone> Wants<K, V> {
         self.0.get_mut(key).into_iter().for_each(|want| want.is_wanted = true);
     }
 
-    pub fn get(&self, key: &K) -> Option<&Result<V, Problem>> {
-        self.0.get(key)?.known.as_ref()
-    }
-
     /// Supplies an answer that is at hand.
     pub fn give(&mut self, key: K, value: V) {
         let want = self.0.entry(key).or_insert_with(Want::new);

@@ -1,5 +1,5 @@
 ---
-summary: "The gateway's decisions move into one state machine without I/O, which every seed plays. The command does not run it yet."
+summary: "The gateway's decisions move into one state machine without I/O, which every seed plays and the command runs."
 ---
 
 # The gateway's pure core
@@ -9,7 +9,7 @@ summary: "The gateway's decisions move into one state machine without I/O, which
 154 of the last 316 bug pages name the gateway. It has 17 background tasks, and decides a post up to three times, since any await may outdate the decision.
 The simulator could not play it, and had a producer of its own. So each of those bugs was found by reading, or on real processes in real time.
 
-[The manual](../../../docs/gateway.md) describes the core. This page has the choices, and what the switch still needs.
+[The manual](../../../docs/gateway.md) describes the core. This page has the choices, and what the switch has left open.
 
 ## The choices
 
@@ -32,21 +32,21 @@ A post is never signed again under another module, although its line would be th
 
 ### A rival gets 503 at once
 
-The old gateway holds such a post for 5 s, which caused bug 2093. Holding it gains only one repeat. The edge can hold it without its bundle, if that is wanted.
+The old gateway holds such a post for 5 s, which caused bug 2093. Holding it gains only one repeat. The edge now waits those 5 s without its bundle, and asks the core again with a trial.
 
-### A look may be 250 ms old, behind the gateway's own block
+### A look begins with its post
 
 Bug 1020 demands a look that began after the post arrived. Bug 1790 shows that a team which awaits each answer then gets one block for each round trip. No protocol can have both, since an answer within less than a round trip cannot know what has just happened.
 
 | option | 100 posts, one due each 100 ms, 110 ms from the validators | what a 200 can miss |
 |---|---|---|
-| Always a new look | falls behind by over 10 ms a post | nothing that was final |
+| **Always a new look, beside the upload, the run and the sync** | falls behind by 10 ms a post. It keeps up at 80 ms | nothing that was final |
 | `current=false` | keeps up | about 9 s |
 | No look while a block is queued | keeps up | any time. It was tried in bug 1790 |
-| **A look of the last 250 ms, if the parent is this gateway's and not included** | keeps up | a rival that was included within 250 ms |
+| A look of the last 250 ms, if the parent is this gateway's and not included | keeps up | a rival that was included within 250 ms |
 
-To be the sibling of a *final* block, the parent and the rival must both be included and approved within those 250 ms. That is a matter of timing, and no proof. With lines the price of a miss is small: the post ends as lost, which is true.
-The first and last rows are from `a_chain_of_100_ms_that_awaits_each_answer_keeps_up_100_ms_from_the_validators`, on a scripted edge. Nothing was measured on real processes.
+The core first had the last row. We took it out before the switch, since it made a 200 weaker than the old gateway's, and its safety was a matter of timing.
+The rows are from the tests in `crates/producer/tests`, on a scripted edge.
 
 ### The log counts in block numbers
 
@@ -65,7 +65,7 @@ The owner upgrades, cuts and changes keys. One or two teams post, repeat, fail o
 The checker reads no `line`. It hashes the bundles itself, and demands:
 
 - no body is final twice, and every body that a team must send is final once;
-- each 200 is for the post's own body and parent, and is no sibling of a block that was final 250 ms before;
+- each 200 is for the post's own body and parent, and is no sibling of a block that was final when the post arrived;
 - each 200 has its bundle synced, and ends at the gateway that gave it, unless that has lost its disk;
 - each `final` and `lost_to` agrees with the relay chain;
 - no gateway offers a body whose posts were all refused.
@@ -108,15 +108,22 @@ One scripted test failed: a first block of 2 s went to more than five backers. T
 - A scripted test found another fault. A block that left the relay chain lost its delivery while its bundle was read again, and with that the reason to ask for its ruling.
 - The first check of refusals asked only whether a final body had ever been accepted. Teams repeat until it is, so that could hardly fail.
 
-## What the switch needs
+## The switch
 
-1. **An edge.** `testing/sim/src/gateway` is a model of it: `edge.rs` is the loop, and `log.rs` the log. Each `Ask` is one call of the library. `News` needs the hedging of the gateway's `follow.rs`, and `Ask::Recent` is `confirm_recent`. Like the model, the real log must be marked whole, and report what damage has taken.
-2. **Epochs are the edge's.** It answers from the newest epoch that has the chain. For a post in 1 s during a change, it must answer a look from the closed epoch while the successor proves that it lacks the chain. The core then signs the post again by itself.
-3. **Waits and reads.** `wait=` follows `Tell`. `Producer::status` knows only the gateway's own posts, so the edge asks validators about all others.
-4. **Bounds that the core leaves to the edge:** the room for waiting posts and their bundles, and the jobs that run at once. It should also refuse a post for which the disk has no room, or that gets 500 where it got 503.
-5. **Not ported:** the 429 for a first block under new terms behind a long queue, the diagnosis of proxies that turn a bundle away, the debt of a block above its chain's mean, metrics, and `queue list|drop`.
-6. **Old folders.** Each queued file becomes a `Bundle` and a `Signed` with its line. A repeat at a number from before version 4 gets 410, since the core compares only lines.
-7. **The archive** must have a bundle before `Prune` frees it.
-8. **The library and `lattice submit`** still run `client/src/deliver/driver.rs`. `Client::deliver` takes a signed header, and may have no key, so it needs a post that brings its header.
+[The manual](../../../docs/gateway.md#the-edge) describes the edge, and [another page](the-log-on-disk.md) its log.
 
-A quick proof becomes a second way to make a `Finality`, and the view already lets a block's proof be ahead of the chain's. Grants replace `admit/room.rs`, and limit how far `deliver` goes along the path.
+The black-box cases found what the seeds had never demanded of the core. It had to learn these:
+
+- A post that names its parent gets 500, and not 503, while an earlier copy may be queued.
+- A repeat waits for a look, or says `at_least`.
+- A block that a reader asks about, and that no list has shown, is taken up.
+- A drop in a backup does not undo a later post of the same body, so turns begin at the clock.
+- A bundle that cannot be read holds new posts back, like a lost one.
+
+An old queue is not converted, but posted to the core. Its blocks have no lines, and only the chain's tip at its arrival in version 4 gives them, which a conversion without a network lacks.
+
+### Left open
+
+- **The real gateway does not run the core's office.** It keeps `gateway/src/mail`.
+- **The library and `lattice submit`** still run `client/src/deliver/driver.rs`. `Client::deliver` takes a signed header, and may have no key, so it needs a post that brings its header.
+- The simulator's edge is still a model, with another log.

@@ -1,3 +1,5 @@
+mod queue;
+
 use crate::{network, secrets};
 use anyhow::{Context, ensure};
 use lattice_http::server::{Door, TlsFiles};
@@ -12,7 +14,24 @@ use tokio::net::TcpListener;
 
 /// Serve a chain's team: take bundles over HTTP, sign them, and see them to finality
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(subcommand)]
+    task: Option<Task>,
+    #[command(flatten)]
+    serve: Option<Serve>,
+    #[command(flatten)]
+    tls: crate::tls::Options,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    #[command(subcommand)]
+    Queue(queue::Step),
+}
+
+#[derive(clap::Args)]
+struct Serve {
     /// The network's genesis file
     #[arg(long, value_name = "FILE", env = "LATTICE_GENESIS")]
     genesis: PathBuf,
@@ -34,8 +53,6 @@ pub struct Args {
     /// Any address but loopback needs a token, and HTTPS or --plain-http
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7490")]
     listen: SocketAddr,
-    #[command(flatten)]
-    tls: crate::tls::Options,
     /// Listen beyond loopback without HTTPS, although whoever is on the path can then read the token
     // It spares a certificate. It is off because whoever reads the token can have blocks signed. Turn
     // it on where the path is private or encrypted already, as in a container behind a proxy. See
@@ -52,8 +69,8 @@ pub struct Args {
     // `journal/bugs/bug-1240-gateway-signs-for-anybody.md`.
     #[arg(long, env = "LATTICE_NO_TOKEN")]
     no_token: bool,
-    /// Sign the block with this number, if it is the next, although another may be stored in its
-    /// place, or is queued there in a damaged file
+    /// Sign the block with this number, if the gateway waits for it, although another may be stored in
+    /// its place, or is queued there in a damaged file. Queued blocks above that are dropped
     // It ends a wait for silent validators, which no timer ends. It is off because the new block may
     // be the sibling of a stored one, and only one of them can be final. Turn it on for one start,
     // when the gateway's 503 asks for it and you can neither bring those validators back nor post
@@ -72,7 +89,7 @@ pub struct Args {
 /// thread, so with one for each core, readers made a gateway grow by hundreds of megabytes.
 const MOST_THREADS: usize = 4;
 
-fn token(args: &Args) -> anyhow::Result<Option<String>> {
+fn token(args: &Serve) -> anyhow::Result<Option<String>> {
     let token = match (&args.token_file, std::env::var("LATTICE_GATEWAY_TOKEN")) {
         (Some(path), _) => read_token(path)?,
         (None, Err(VarError::NotPresent)) if args.no_token => return Ok(None),
@@ -106,12 +123,19 @@ fn read_token(path: &Path) -> anyhow::Result<String> {
     Ok(token)
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(Args { task, serve: args, tls }: Args) -> anyhow::Result<()> {
+    match (task, args) {
+        (Some(Task::Queue(step)), _) => queue::run(step),
+        (None, args) => serve(args.context("it needs --genesis, --chain, --key and --data")?, tls),
+    }
+}
+
+fn serve(args: Serve, tls: crate::tls::Options) -> anyhow::Result<()> {
     lattice_node::logs::init();
     let (validator_set, producer) =
         (network::validator_set(&args.genesis)?, secrets::read(&args.key)?);
     let token = token(&args)?;
-    let tls = args.tls.files()?.map(TlsFiles::watch).transpose()?;
+    let tls = tls.files()?.map(TlsFiles::watch).transpose()?;
     // Without a token, nothing makes such an address acceptable, and `serve` says so.
     ensure!(
         token.is_none() || tls.is_some() || args.listen.ip().is_loopback() || args.plain_http,

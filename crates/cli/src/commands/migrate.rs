@@ -2,7 +2,7 @@
 
 use crate::{network, output::Output, secrets};
 use lattice_migrate::{Home, Joined, Progress, Terms};
-use lattice_protocol::{Machines, SigningKey};
+use lattice_protocol::Machines;
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -34,9 +34,6 @@ enum Step {
         /// The new network's genesis file
         #[arg(long, value_name = "FILE", env = "LATTICE_GENESIS")]
         genesis: PathBuf,
-        /// The key file that the gateway signs with. Only a directory of version 1 needs it
-        #[arg(long, value_name = "FILE")]
-        key: Option<PathBuf>,
         /// The old data directory. It is only read
         old: PathBuf,
         /// The new one, which must not exist yet
@@ -134,16 +131,9 @@ pub fn run(Args { step, json }: Args) -> anyhow::Result<()> {
             )?;
             output.print(&json!({"config": config}), "the old validator can start again")
         }
-        Step::Gateway { genesis, key, old, new } => {
-            let key = key
-                .map(|path| secrets::read(&path))
-                .transpose()?
-                .map(|seed| SigningKey::new(&seed));
-            let moved = lattice_migrate::move_gateway(
-                (&old, &new),
-                &network::validator_set(&genesis)?,
-                key.as_ref(),
-            )?;
+        Step::Gateway { genesis, old, new } => {
+            let moved =
+                lattice_migrate::move_gateway((&old, &new), &network::validator_set(&genesis)?)?;
             let mut text = format!(
                 "{} is ready, with {} queued blocks of {}",
                 new.display(),

@@ -59,7 +59,7 @@ impl Runner {
         self.run_with_mail(rules, parent_head, opened).map(|(ran, spent)| (ran, spent.counted))
     }
 
-    fn run_with_mail(
+    pub(crate) fn run_with_mail(
         &self,
         rules: &Rules,
         parent_head: Head,

@@ -55,7 +55,7 @@ impl Signing {
 
     pub fn overran(&self, at: usize, (nonce, block): (Digest, BlockId)) -> Response {
         let signature = self.sign(at, &overrun(nonce, block));
-        last_line(&HandInStep::Overrun { detail: "no".into(), signature })
+        last_line(&HandInStep::Overrun { detail: "the cause".into(), signature })
     }
 
     /// A stand-in's `too-slow` to a hand-in, as a backer gives it.

@@ -2,9 +2,9 @@
 
 use super::{Archive, IMPLIED, owner};
 use crate::{
-    disk::{DiskError, at, lock},
-    leftovers::entries,
-    restore::{if_readable, set_aside},
+    backups::{if_readable, set_aside},
+    folder::entries,
+    folder::{DiskError, at, lock},
 };
 use lattice_protocol::{ChainName, ValidatorSet, format::GATEWAY_ARCHIVE};
 use std::{fs, path::Path};

@@ -2,7 +2,7 @@
 //! since they expire first.
 
 use super::{ALONE, Archive, IMPLIED, WHOLE};
-use crate::{Gateway, disk::DiskError};
+use crate::{Gateway, folder::DiskError};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lattice_client::{Client, describes};
@@ -32,7 +32,7 @@ pub(super) struct Filler<'a> {
 
 impl Gateway {
     pub(crate) async fn fill_archive(&self) -> Infallible {
-        let Some(archive) = &self.disk.archive else { return std::future::pending().await };
+        let Some(archive) = &self.archive else { return std::future::pending().await };
         *archive.numbers.lock() = loop {
             match self.in_archive(|archive, _| archive.list().map(Some)).await {
                 Ok(Some(listed)) => break listed,
@@ -41,12 +41,12 @@ impl Gateway {
         };
         let filler = Filler::new(self, archive);
         loop {
-            let newest = self.ledger.borrow().final_number();
+            let newest = self.final_number();
             let gaps = Vec::from_iter(archive.numbers.lock().done.gaps(&(1..newest + 1)));
             for gap in gaps {
                 filler.fill(gap).await;
             }
-            self.until(PAUSE, |ledger| ledger.final_number() > newest).await;
+            self.until(PAUSE, |state| state.core.final_number() > newest).await;
         }
     }
 }
@@ -77,10 +77,9 @@ impl<'a> Filler<'a> {
     }
 
     /// Whether the block after these is kept, and none of them is still in the queue. There is such
-    /// a block whatever the ledger knows, since a tip's proof never expires.
+    /// a block whatever the core knows, since a tip's proof never expires.
     fn may_settle(&self, expired: Range<u64>) -> bool {
-        let ledger = self.gateway.ledger.borrow();
-        ledger.alive.range(expired.clone()).next().is_none()
+        self.gateway.has_filed(expired.end - 1)
             && self.archive.numbers.lock().done.contains(&expired.end)
     }
 
@@ -99,7 +98,7 @@ impl<'a> Filler<'a> {
 
     async fn proof(&self, number: u64) -> Result<Option<Proof>, Problem> {
         let chain = &self.gateway.chain;
-        let known = self.gateway.ledger.borrow().final_proof(chain, number).cloned();
+        let known = self.gateway.state.borrow().final_proof(chain, number).cloned();
         match known {
             None => if_kept(self.client.final_block(chain, number).await),
             known => Ok(known),
@@ -107,7 +106,7 @@ impl<'a> Filler<'a> {
     }
 
     pub async fn keep(&self, number: u64) -> Result<(), Problem> {
-        self.gateway.until(Duration::MAX, |ledger| ledger.freshness.is_moving()).await;
+        self.gateway.until(Duration::MAX, |it| it.core.is_moving(self.gateway.now_ms())).await;
         let proof = self.proof(number).await?.ok_or(Code::Expired.because("just now"))?;
         let bundle = self.bundle(&proof).await?;
         let write = move |archive: &Archive, _: &_| {
@@ -123,15 +122,18 @@ impl<'a> Filler<'a> {
     /// The gateway's own blocks move from the queue to the archive, so it looks in that order. One may
     /// be there under its twin's id.
     async fn bundle(&self, proof: &Proof) -> Result<Option<Bytes>, Problem> {
-        let own = self.gateway.ledger.borrow().own_at(proof.header.number);
+        let own = {
+            let core = &self.gateway.state.borrow().core;
+            Vec::from_iter(core.blocks_at(proof.header.number).map(|it| it.1.header.clone()))
+        };
         let mut unread = Ok(None);
         for header in [proof.header.clone()].into_iter().chain(own) {
             let (id, winner) = (header.id(), proof.header.clone());
-            let queued = self.gateway.on_disk(move |disk| disk.load(&header)).await;
+            let queued = self.gateway.queued_bundle(id).await;
             let find = move |archive: &Archive, network: &_| {
                 let bundle = match queued {
-                    Ok(draft) => Some(draft.bundle),
-                    Err(_) => archive.bundle(network, id)?,
+                    Some(bundle) => Some(bundle),
+                    None => archive.bundle(network, id)?,
                 };
                 Ok(bundle.filter(|it| id == winner.id() || describes(network, &winner, it)))
             };

@@ -3,8 +3,8 @@
 use super::{ALONE, Archive, WHOLE};
 use crate::{
     Gateway,
-    disk::{DiskError, at},
-    leftovers::entries,
+    folder::entries,
+    folder::{DiskError, at},
 };
 use lattice_client::blocking;
 use lattice_protocol::{BlockId, ValidatorSet};
@@ -16,7 +16,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 impl Gateway {
     pub(crate) async fn mend_archive(&self) -> Infallible {
-        let Some(archive) = &self.disk.archive else { return std::future::pending().await };
+        let Some(archive) = &self.archive else { return std::future::pending().await };
         // The filler's first list would replace what is noted here.
         while !archive.numbers.lock().is_listed {
             sleep(Duration::from_millis(50)).await;
@@ -26,7 +26,7 @@ impl Gateway {
 
     /// Returns once another folder has taken the archive's place. Only a start can claim that one.
     pub(crate) async fn watch_archive(&self) -> DiskError {
-        let Some(archive) = &self.disk.archive else { return std::future::pending().await };
+        let Some(archive) = &self.archive else { return std::future::pending().await };
         loop {
             sleep(Duration::from_secs(1)).await;
             let archive = archive.clone();

@@ -22,8 +22,8 @@ pub(crate) use reads::or_network;
 pub use writer::ArchiveWriter;
 
 use crate::{
-    disk::{DiskError, at, claim},
-    leftovers::entries,
+    folder::entries,
+    folder::{DiskError, at, claim},
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet, format};
 use parking_lot::Mutex;

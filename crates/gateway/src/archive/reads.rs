@@ -4,7 +4,7 @@
 use super::{ALONE, Archive, IMPLIED, Kept, WHOLE};
 use crate::{
     Gateway,
-    disk::{DiskError, at},
+    folder::{DiskError, at},
 };
 use bytes::Bytes;
 use lattice_client::{blocking, describes};
@@ -177,8 +177,7 @@ impl Gateway {
         mut found: Found<T>,
         network: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
-        if matches!(found, Ok(None)) && self.disk.archive.is_some() && self.office.awaits_a_backup()
-        {
+        if matches!(found, Ok(None)) && self.archive.is_some() && self.office.awaits_a_backup() {
             let why = "it may be in the backup's unread files; restart the gateway to try them \
                        again, or remove `import` first to give them up";
             found = Err(Code::Unavailable.because(why));
@@ -190,7 +189,7 @@ impl Gateway {
         &self,
         work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Option<T>, DiskError> + Send + 'static,
     ) -> Found<T> {
-        let Some(archive) = self.disk.archive.clone() else { return Ok(None) };
+        let Some(archive) = self.archive.clone() else { return Ok(None) };
         let network = self.client.validator_set().clone();
         blocking(move || work(&archive, &network)).await.map_err(|error| {
             tracing::error!(%error, "the gateway's archive fails");
@@ -203,7 +202,7 @@ impl Gateway {
         &self,
         work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Sought<T>, DiskError> + Send + 'static,
     ) -> Found<T> {
-        let Some(archive) = &self.disk.archive else { return Ok(None) };
+        let Some(archive) = &self.archive else { return Ok(None) };
         let turn = archive.readers.clone().acquire_owned().await;
         let is_imported = *archive.is_imported.borrow();
         let read = move |archive: &Archive, network: &_| match (work(archive, network)?, turn).0 {
@@ -221,16 +220,16 @@ impl Gateway {
 
     /// A block that the gateway carries, or has just seen final, waits for no turn.
     async fn kept_by_id(&self, id: BlockId) -> Found<Kept> {
-        let is_recent = |it: &crate::Ledger| it.proof(id).is_some() || it.alive(id).is_some();
-        if is_recent(&self.ledger.borrow()) {
+        let is_recent = |it: &crate::State| it.proof(id).is_some() || it.goes_on(id);
+        if is_recent(&self.state.borrow()) {
             return Ok(None);
         }
         self.read_archive(move |archive, network| archive.seek_id(network, id)).await
     }
 
     async fn kept_by_number(&self, name: &ChainName, number: u64) -> Found<Kept> {
-        let is_ahead = |it: &crate::Ledger| it.terms.is_ok() && number > it.final_number();
-        if *name != self.chain || is_ahead(&self.ledger.borrow()) {
+        let is_ahead = |it: &crate::State| it.terms().is_ok() && number > it.core.final_number();
+        if *name != self.chain || is_ahead(&self.state.borrow()) {
             return Ok(None);
         }
         self.read_archive(move |archive, network| archive.seek(network, number)).await
@@ -254,7 +253,7 @@ impl Gateway {
 
     /// An import may bring the proof of a block that only its child has proven so far.
     async fn proof_of(&self, kept: impl Future<Output = Found<Kept>>) -> Found<Proof> {
-        let is_imported = self.disk.archive.as_ref().is_none_or(|it| *it.is_imported.borrow());
+        let is_imported = self.archive.as_ref().is_none_or(|it| *it.is_imported.borrow());
         match kept.await? {
             Some(Kept { proof: None, .. }) if !is_imported => Err(unimported()),
             kept => Ok(kept.and_then(|it| it.proof)),

@@ -15,10 +15,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 impl Gateway {
     /// Waits until the gateway has all of its own chain that is final now.
     pub(super) async fn make_current(&self) -> Result<(), Problem> {
-        let asked = std::time::Instant::now();
         self.catch_up().await;
-        self.terms().await?;
-        self.confirm(asked).await
+        self.confirm().await.map(drop)
     }
 
     /// Waits until the senders' blocks that are final now have been read. Gives those that have not.

@@ -61,8 +61,8 @@ impl Gateway {
 
     /// The final tip's number, once it is above `number`.
     async fn tip_above(&self, number: u64) -> u64 {
-        self.until(Duration::MAX, |ledger| ledger.final_number() > number).await;
-        let tip = self.ledger.borrow().final_number();
+        self.until(Duration::MAX, |state| state.core.final_number() > number).await;
+        let tip = self.final_number();
         // The gateway's own deliveries keep their blocks meanwhile.
         sleep(PAUSE).await;
         tip
@@ -101,7 +101,7 @@ impl Gateway {
 
     /// An archive may bring more with each try at its import, and until it has decided on all blocks up to `start`.
     async fn look_back(&self, start: u64, losses: u64) -> Infallible {
-        let archive = self.disk.archive.as_ref();
+        let archive = self.archive.as_ref();
         let mut imports = archive.map(|it| it.is_imported.subscribe());
         let is_filled = || archive.is_none_or(|it| it.lacks(start)[0] == 0);
         loop {
@@ -226,8 +226,7 @@ impl Gateway {
         loop {
             // Only blocks that were on their way together can expire out of order. An archive may have any gap.
             if gone_in_a_row > window(1) {
-                let Some(next) = self.disk.archive.as_ref().and_then(|it| it.last_below(reached))
-                else {
+                let Some(next) = self.archive.as_ref().and_then(|it| it.last_below(reached)) else {
                     break;
                 };
                 (all, reached, gone_in_a_row) = (down_from(next), next + 1, 0);

@@ -1,7 +1,7 @@
 //! The messages that wait for the chain.
 
 use super::Senders;
-use crate::{Gateway, ledger::disk_fails};
+use crate::Gateway;
 use axum::{Json, body::Body, extract::State};
 use lattice_client::blocking;
 use lattice_http::{
@@ -10,6 +10,7 @@ use lattice_http::{
     wire::Backlog,
 };
 use lattice_mail::{Finality, Letter, Pile, Silence};
+use lattice_producer::disk_fails;
 use lattice_protocol::{BlockId, ChainName, MAX_BUNDLE_BYTES, decode};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -117,7 +118,7 @@ impl Gateway {
     ) -> Result<Inbox, Problem> {
         let (terms, parent) = self.place(parent).await?;
         let (mailbox, time_ms) = tokio::try_join!(self.mailbox_of(parent), self.relay_time(0))?;
-        let offer = self.offer(&terms, parent, &mailbox).await;
+        let offer = self.offer(terms.rules_at(parent.number + 1), &mailbox).await;
         let messages = offer.letters.iter().flat_map(|(from, letter)| {
             let message = |(number, payload)| Message {
                 from: from.clone(),

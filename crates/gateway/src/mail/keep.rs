@@ -14,9 +14,9 @@ use lattice_http::{
     wire::{BlockStatus, Stage},
 };
 use lattice_mail::{Finality, Mailbox, Opened, Pile};
-use lattice_protocol::{BlockId, ChainName, Proof, Tip};
+use lattice_protocol::{ChainName, Proof};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 pub(super) const PAUSE: Duration = Duration::from_secs(1);
 /// Peers that are asked about at once.
@@ -81,14 +81,6 @@ impl Gateway {
             self.keep_mail(&self.due_proof(block.number).await?, bundle).await;
         }
         Ok(())
-    }
-
-    /// Such a repeat names a parent whose proof may have expired. The tip's never does.
-    pub(crate) async fn parent_of_mailbox(&self, id: BlockId) -> Option<Tip> {
-        let number = Some(self.ledger.borrow().final_number()).filter(|number| *number > 0)?;
-        let header = timeout(2 * PAUSE, self.due_proof(number)).await.ok()?.ok()?.header;
-        let is_it = header.parent == id && header.mail.is_some();
-        is_it.then(|| header.parent_tip())
     }
 
     /// Several rounds fit into the time for which validators keep a bundle.

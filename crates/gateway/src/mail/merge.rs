@@ -1,7 +1,7 @@
 //! A backup's files of letters: whose they are, and what they have beyond those of the same names.
 
 use super::store::{OFFERED, Sent, read};
-use crate::disk::{DiskError, write_sealed};
+use crate::folder::{DiskError, write_sealed};
 use lattice_mail::{Letter, Mailbox};
 use lattice_protocol::{ChainName, ValidatorSet, encode};
 use std::{cmp::Reverse, path::Path, sync::Arc};

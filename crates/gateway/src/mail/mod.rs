@@ -20,7 +20,7 @@ pub use lattice_mail::Senders;
 pub(super) use merge::{is_own_mail, merge_letters};
 pub(super) use store::OFFERED;
 
-use super::{DiskError, Gateway, accept::DOUBT_TIME, ledger::Ledger};
+use super::{DiskError, Gateway};
 use axum::{
     Router,
     routing::{get, post},
@@ -31,7 +31,7 @@ use lattice_http::{
     wire::{ChainInfo, Untaken},
 };
 use lattice_mail::{Mailbox, Offer, Pile, Spares};
-use lattice_protocol::{BlockId, ChainName, Digest, Header, Tip};
+use lattice_protocol::{BlockId, ChainName, Digest, Header, RulesInfo, Tip};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -156,7 +156,7 @@ impl Gateway {
         awaits_a_backup: bool,
     ) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
-        let load = move |disk: &super::Disk| {
+        let load = move |disk: &super::Folder| {
             Ok((store.load(disk)?, store.tallies()?, store.spares(disk)?, store))
         };
         let (held, tallies, spares, store) = self.on_disk(load).await?;
@@ -191,7 +191,7 @@ impl Gateway {
     async fn keep_time(&self) -> Infallible {
         loop {
             sleep(CLOCK_LIFE / 2).await;
-            let height = self.ledger.borrow().freshness.height;
+            let height = self.height();
             _ = self.read_clock(height).await;
         }
     }
@@ -204,9 +204,9 @@ impl Gateway {
         if self.office.given().1 == Senders::default() {
             self.until_it_has_mail().await;
         }
-        self.until(Duration::MAX, |ledger| ledger.terms.is_ok()).await;
+        self.until(Duration::MAX, |state| state.terms().is_ok()).await;
         // Without it, letters would be fetched that were taken long ago.
-        let tip = self.ledger.borrow().final_number();
+        let tip = self.final_number();
         _ = self.keep_tip(tip).await;
         _ = self.relay_time(0).await;
         tokio::join!(
@@ -227,7 +227,7 @@ impl Gateway {
 
     async fn in_store<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Store, &super::Disk) -> Result<T, DiskError> + Send + 'static,
+        work: impl FnOnce(&Store, &super::Folder) -> Result<T, DiskError> + Send + 'static,
     ) -> Result<T, DiskError> {
         let office = self.office.clone();
         self.on_disk(move |disk| work(&office.given().0, disk)).await
@@ -239,7 +239,7 @@ impl Gateway {
         if known_ms >= wanted_ms && asked.is_some_and(|asked| now < asked + CLOCK_LIFE) {
             return Ok(known_ms);
         }
-        let height = self.ledger.borrow().freshness.height;
+        let height = self.height();
         match self.read_clock(height).await? {
             time_ms if time_ms >= wanted_ms => Ok(time_ms),
             _ => self.read_clock(self.client.current_chain(&self.chain).await?.height).await,
@@ -268,38 +268,51 @@ impl Gateway {
     /// The chain's terms, and the parent that a request names.
     async fn place(&self, parent: Option<BlockId>) -> Result<(ChainInfo, Tip), Problem> {
         self.catch_up().await;
-        self.terms().await?;
-        self.until(DOUBT_TIME, Ledger::is_settled).await;
-        let parent = self.present_parent(parent).await;
         let terms = self.terms().await?;
-        let parent = self.parent(&terms, parent).await?;
+        let Some(id) = parent.map(|id| self.present_id(id)) else {
+            self.until(CLOCK_LIFE, |state| state.core.top().is_some()).await;
+            let moving = || Code::Unavailable.because("the gateway is signing its queue again");
+            return Ok((terms, self.state.borrow().core.top().ok_or_else(moving)?));
+        };
+        let known = self.state.borrow().core.header(id).map(Header::tip);
+        let tip = [terms.finalized, terms.included].into_iter().find(|it| it.id == id).or(known);
+        let unknown = || Code::UnknownParent.because(format!("the chain has no block {id}"));
+        let parent = match tip {
+            Some(tip) => tip,
+            None if id == BlockId::ZERO => Tip::start(0, id, lattice_protocol::Head::ZERO),
+            None => match self.parent_header(id).await {
+                Ok(header) if header.chain == self.chain => header.tip(),
+                Err(why) if why.code != Code::UnknownBlock => return Err(why),
+                _ => return Err(unknown()),
+            },
+        };
         Ok((terms, parent))
     }
 
-    pub(super) async fn header_of(&self, block: Tip) -> Result<Header, Problem> {
-        let (known, is_final) = {
-            let ledger = self.ledger.borrow();
-            (ledger.status(block.id), block.number <= ledger.final_number())
-        };
+    async fn header_of(&self, number: u64, id: BlockId) -> Result<Header, Problem> {
+        let known = self.state.borrow().core.header(id).cloned();
         let header = match known {
-            Some(status) => status.header,
-            None if is_final => self.due_proof(block.number).await?.header,
-            None => self.client.polling().block(block.id).await?.header,
+            Some(header) => header,
+            None if number <= self.final_number() => self.due_proof(number).await?.header,
+            None => self.client.header_of(id).await?,
         };
-        if header.id() == block.id { Ok(header) } else { Err(self.unless_a_twin(block).await) }
+        let moved = || {
+            Code::Unavailable.because("another block has just become final in the parent's place")
+        };
+        (header.id() == id).then_some(header).ok_or_else(moved)
     }
 
     /// `None` only for a block that has no mailbox.
-    async fn header_for_mail(&self, block: Tip) -> Result<Option<Header>, Problem> {
-        if block.number == 0 {
+    async fn header_for_mail(&self, number: u64, id: BlockId) -> Result<Option<Header>, Problem> {
+        if number == 0 {
             return Ok(None);
         }
-        let found = self.header_of(block).await;
-        self.client.unless_without_mail((&self.chain, block.number), found).await
+        let found = self.header_of(number, id).await;
+        self.client.unless_without_mail((&self.chain, number), found).await
     }
 
     async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
-        let Some(header) = self.header_for_mail(block).await? else {
+        let Some(header) = self.header_for_mail(block.number, block.id).await? else {
             return Ok(Mailbox::default());
         };
         let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };
@@ -324,9 +337,13 @@ impl Gateway {
     }
 
     async fn queued_mailbox(&self, header: Header) -> Option<Mailbox> {
-        let opened =
-            self.on_disk(move |disk| Ok(lattice_mail::Opened::new(&disk.load(&header)?.bundle)));
-        Some(opened.await.ok()?.ok()?.mailbox)
+        let bundle = self.queued_bundle(header.id()).await?;
+        Some(
+            lattice_client::blocking(move || lattice_mail::Opened::new(&bundle))
+                .await
+                .ok()?
+                .mailbox,
+        )
     }
 
     /// Why each sender's next message is set aside, for the child of a block with this mailbox.
@@ -336,9 +353,8 @@ impl Gateway {
         all
     }
 
-    /// What the child of `parent` takes by default.
-    async fn offer(&self, terms: &ChainInfo, parent: Tip, mailbox: &Mailbox) -> Offer {
-        let rules = terms.rules_at(parent.number + 1);
+    /// What a block with these `rules` takes by default, after one with this `mailbox`.
+    async fn offer(&self, rules: RulesInfo, mailbox: &Mailbox) -> Offer {
         let (limits, epochs) = ((rules.limits, rules.cpu_ms), self.epochs());
         let (aside, mailbox) = (self.set_aside(mailbox, rules.hash), mailbox.clone());
         let is_aside = move |from: &ChainName| {

@@ -5,7 +5,7 @@ use super::{
     keep::{PAUSE, PEERS_AT_ONCE},
     store::Origin,
 };
-use crate::{Gateway, ledger::disk_fails};
+use crate::Gateway;
 use axum::{extract::State, response::Response};
 use futures::{StreamExt, stream};
 use lattice_client::Shelf;
@@ -14,6 +14,7 @@ use lattice_http::{
     server::{Binary, Path, Query, send},
 };
 use lattice_mail::{Finality, Letter, MAX_IN_A_LETTER, Pile, Silence, Source};
+use lattice_producer::disk_fails;
 use lattice_protocol::{ChainName, Proof, encode};
 use serde::Deserialize;
 use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
@@ -173,7 +174,7 @@ impl Outbox<'_> {
             return Ok(letter);
         }
         let look = async {
-            gateway.until(Duration::MAX, |it| it.has_filed(tip.header.number)).await;
+            gateway.until(Duration::MAX, |_| gateway.has_filed(tip.header.number)).await;
             drop(held.wait_for(|it| it.has_looked(tip)).await);
         };
         if timeout(5 * PAUSE, look).await.is_ok() {
@@ -197,7 +198,7 @@ impl Outbox<'_> {
     async fn export(&self, mut after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
         gateway.make_current().await?;
-        let (client, number) = (&gateway.questions.client, gateway.ledger.borrow().final_number());
+        let (client, number) = (&gateway.questions.client, gateway.final_number());
         if number == 0 {
             return Ok(None);
         }
@@ -218,7 +219,7 @@ impl Outbox<'_> {
         };
         let sent = source.sent();
         let has_looked = || {
-            let has_filed = gateway.ledger.borrow().has_filed(number);
+            let has_filed = gateway.has_filed(number);
             has_filed && gateway.office.held.borrow().has_looked(&tip)
         };
         loop {

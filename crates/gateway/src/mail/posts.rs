@@ -4,60 +4,67 @@
 use super::wrong;
 use crate::Gateway;
 use bytes::Bytes;
-use lattice_client::{Runner, Work, blocking};
-use lattice_http::{Code, Problem, wire::ChainInfo};
+use lattice_client::{Runner, blocking};
+use lattice_http::{Code, Problem};
 use lattice_mail::{Envelope, Flaw, Opened};
-use lattice_protocol::{Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount, Tip};
+use lattice_producer::Post;
+use lattice_protocol::{BlockId, Digest, LEAST_MAIL_LIMITS, Limits, Mail, PartCount};
 
 impl Gateway {
-    async fn uses_mail(&self, terms: &ChainInfo, number: u64) -> Result<bool, Problem> {
-        Ok(Runner::uses_mail(&self.rules_soon(number, terms.rules_at(number).hash).await?))
+    /// False only if neither the post nor its chain is known to have any.
+    pub(crate) fn may_have_mail(&self, post: &Post) -> bool {
+        let state = self.state.borrow();
+        let top = state.core.top().and_then(|it| state.core.header(it.id));
+        Envelope::is_before(post.bundle.bytes())
+            || top.is_some_and(|it| it.mail.is_some())
+            || self.office.held.borrow().number > 0
     }
 
-    /// The mail of a posted bundle, if it has any. A whole envelope is never taken for part of a body:
-    /// the bundle would have another line than under rules with mail, and could be called lost.
-    pub(crate) async fn open_post(
+    /// For a bundle that is to be block `number`. A whole envelope is never taken for part of a body: the
+    /// bundle would have another line than under rules with mail, and could be called lost.
+    pub(crate) async fn vet_post(
         &self,
-        terms: &ChainInfo,
-        parent: Tip,
         bundle: &Bytes,
-        work: Work,
-    ) -> Result<Option<(Opened, Mail)>, Problem> {
-        let number = parent.number + 1;
+        (number, parent): (u64, BlockId),
+        rules: Digest,
+        parts: PartCount,
+    ) -> Result<(), Problem> {
         if !Envelope::is_before(bundle) {
-            let known =
-                self.ledger.borrow().alive.get(&parent.number).and_then(|it| it.header.mailbox());
-            if known.is_some() || self.office.held.borrow().number > 0 {
-                return Err(wrong(
-                    "the chain has a mailbox, so each of its blocks must be prepared first",
-                ));
-            }
-            return Ok(None);
+            return Err(wrong(
+                "the chain has a mailbox, so each of its blocks must be prepared first",
+            ));
         }
-        let before = self.header_for_mail(parent).await?.and_then(|it| it.mailbox());
-        if before.is_none() && !self.uses_mail(terms, number).await? {
-            let bundle = bundle.clone();
-            return match blocking(move || Opened::new(&bundle)).await {
-                Ok(_) => Err(wrong("the chain's rules take no envelope; prepare the body again")),
-                Err(_) => Ok(None),
-            };
-        }
+        let before = self.header_for_mail(number - 1, parent).await?.and_then(|it| it.mailbox());
+        let uses_mail =
+            before.is_some() || Runner::uses_mail(&self.rules_soon(number, rules).await?.rules);
         let (validator_set, chain, bundle) =
             (self.client.validator_set().clone(), self.chain.clone(), bundle.clone());
         let open = move || {
-            let opened = Opened::new(&bundle)?;
-            opened.envelope.verify(&validator_set, &chain)?;
-            (work.parts == PartCount::ONE).then(|| (opened.mail(), opened)).ok_or(Flaw::Parts)
+            let invalid = |flaw: Flaw| Code::InvalidBlock.because(flaw);
+            let opened = match Opened::new(&bundle) {
+                Ok(_) if !uses_mail => {
+                    return Err(wrong(
+                        "the chain's rules take no envelope; prepare the body again",
+                    ));
+                }
+                Err(_) if !uses_mail => return Ok(None),
+                opened => opened.map_err(invalid)?,
+            };
+            opened.envelope.verify(&validator_set, &chain).map_err(invalid)?;
+            (parts == PartCount::ONE)
+                .then(|| Some((opened.mail(), opened)))
+                .ok_or(invalid(Flaw::Parts))
         };
-        let (mail, opened) =
-            blocking(open).await.map_err(|flaw| Code::InvalidBlock.because(flaw))?;
+        let Some((mail, opened)) = blocking(open).await? else { return Ok(()) };
         if mail.parent_mailbox != before.unwrap_or(Digest::ZERO) {
             return Err(wrong("the bundle was prepared for another parent"));
         }
-        self.vet_mail(terms.rules_at(number).limits, &mail).await?;
+        let terms = self.terms().await?;
+        let named = terms.choices(number).find(|it| it.hash == rules);
+        self.vet_mail(named.unwrap_or(terms.rules_at(number)).limits, &mail).await?;
         self.client.confirm_room((&self.chain, number), &opened).await?;
         self.office.remember(mail.mailbox, &opened.mailbox);
-        Ok(Some((opened, mail)))
+        Ok(())
     }
 
     /// R20, as far as it can be told now.

@@ -1,12 +1,7 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::{
-    Gateway,
-    parents::follows,
-    rivals::kept_out_by,
-    terms::{Wanted, under},
-};
+use crate::{Gateway, edge::Reply, posts::trial, wishes::Wanted};
 use axum::{
     Extension,
     body::Body,
@@ -14,14 +9,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use lattice_client::{Preparation, Prepared, Runner, blocking, is_body};
+use lattice_client::{Preparation, Prepared, Runner, blocking, chosen};
 use lattice_http::{
     Code, Problem,
     server::{Binary, Caller, Path, Query, Reads, receive, send},
-    wire::{BlockStatus, ChainInfo, Stage},
+    wire::BlockStatus,
 };
 use lattice_mail::{Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
-use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, Tip};
+use lattice_producer::{Bundle, Place, Post, Purpose};
+use lattice_protocol::{BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, RulesInfo, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use utoipa::IntoParams;
@@ -106,96 +102,87 @@ pub(super) async fn prepare(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Response, Problem> {
-    let (gateway, arrived) = (gateway.serving(&name)?, Instant::now());
+    let gateway = gateway.serving(&name)?;
+    let (began, parent) = (Some(gateway.knock()), options.parent);
     let (body, upload) = receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize).await?;
+    let post = blocking(move || {
+        let bundle = Bundle::new(body);
+        Post { body: bundle.hash(), mail: None, ..Post::new(bundle, parent) }
+    });
+    let post = Post { purpose: Purpose::Trial, began, ..post.await };
     let make = gateway.across(|gateway| {
-        let (options, body) = (options.clone(), body.clone());
-        Box::pin(async move { gateway.make(options, body, (arrived, caller)).await })
+        let (options, post) = (options.clone(), post.clone());
+        Box::pin(async move { gateway.make(options, post, caller).await })
     });
     let made = upload.hold(make).await?;
-    drop((body, upload));
+    let post = trial(&{ post });
+    drop(upload);
     let Made { bundle, headers } = match made {
         Ok(made) => made,
         Err(no) if no.rival.is_none() => return Err(no),
         Err(no) => {
             let (waiting, gateway) = (gateway.limits.waits.take(1)?, gateway.newest());
-            return Err(waiting.hold(gateway.outwait_rival(no)).await?);
+            return Err(waiting.hold(gateway.outwait_rival(post, no)).await?);
         }
     };
     Ok((axum::response::AppendHeaders(headers), send(&gateway.limits, bundle)?).into_response())
 }
 
 impl Gateway {
-    async fn make(
-        &self,
-        options: Options,
-        body: Bytes,
-        (arrived, caller): (Instant, Caller),
-    ) -> Result<Made, Problem> {
+    async fn make(&self, options: Options, post: Post, caller: Caller) -> Result<Made, Problem> {
         self.catch_up().await;
-        if self.ledger.borrow().freshness.is_moving() {
-            tokio::try_join!(self.confirm(arrived), self.relay_time(0))?;
-        }
-        let parent = self.present_parent(options.parent).await;
-        let is_current = self.ledger.borrow().may_refuse(parent, arrived);
-        let attempt = || self.try_to_make(options.clone(), body.clone(), caller);
-        let mut answer = attempt().await;
-        if let Err(refusal) = &answer
-            && !is_current
-            && self.looks_again(refusal, arrived).await?
-        {
-            answer = attempt().await;
-        }
-        let refusal = match answer {
-            Err(refusal) if !refusal.code.is_passing() => refusal,
-            answer => return answer,
+        self.inheritance.readiness()?;
+        let place = self.places.clone().acquire_owned().await;
+        let reply = self.hand_over(post.clone(), Box::new(place));
+        let (reply, _) = tokio::join!(reply, async {
+            if self.is_moving() { self.relay_time(0).await.ok() } else { None }
+        });
+        let body = post.bundle.bytes().clone();
+        let (parent, made) = match self.with_history(&post, reply).await? {
+            Reply::Taken(BlockStatus { header, .. }) | Reply::Placed(Place::Taken(header)) => {
+                (header.parent, self.made_before(header, body, caller).await)
+            }
+            Reply::Placed(Place::Free(parent, choices)) => {
+                let terms = chosen(choices, options.rules.and_then(Wanted::hash))?;
+                (parent.id, self.make_anew(terms, parent, options, body).await)
+            }
         };
-        match self.finds_stored(&refusal, parent, body.clone(), true).await {
-            Ok(true) => attempt().await,
-            Ok(false) => Err(refusal),
-            Err(doubt) => Err(Code::Unavailable.because(doubt)),
-        }
+        let (parent, mut made) = match made {
+            Err(no) if [Code::TooSlow, Code::TooLarge, Code::InvalidBlock].contains(&no.code) => {
+                let header = self.stored_first_try(&post).await?.ok_or(no)?;
+                (
+                    header.parent,
+                    self.made_before(header, post.bundle.bytes().clone(), caller).await?,
+                )
+            }
+            made => (parent, made?),
+        };
+        made.headers.push(("lattice-parent", parent.to_string()));
+        Ok(made)
     }
 
-    async fn try_to_make(
-        &self,
-        options: Options,
-        body: Bytes,
-        caller: Caller,
-    ) -> Result<Made, Problem> {
-        let (terms, parent) = self.place(options.parent).await?;
-        let mut made = match self.child_of(parent).await? {
-            Some(child) if child.parent != parent.id && child.stage != Stage::Final => {
-                return Err(self.unless_a_twin(parent).await);
+    /// Another gateway, with other messages or a better machine, may have had a refused body stored.
+    async fn stored_first_try(&self, post: &Post) -> Result<Option<Header>, Problem> {
+        let search = Post { purpose: Purpose::Search, began: None, ..post.clone() };
+        Ok(match self.hand_over(search, Box::new(())).await? {
+            Reply::Taken(BlockStatus { header, .. }) | Reply::Placed(Place::Taken(header)) => {
+                Some(header)
             }
-            Some(child) => self.made_before(child, parent, body, caller).await?,
-            None => self.make_anew(&terms, parent, options, body).await?,
-        };
-        made.headers.push(("lattice-parent", parent.id.to_string()));
-        Ok(made)
+            Reply::Placed(Place::Free(..)) => None,
+        })
     }
 
     /// A retry must not look like a rival of its own first try.
     async fn made_before(
         &self,
-        child: BlockStatus,
-        parent: Tip,
+        child: Header,
         body: Bytes,
         caller: Caller,
     ) -> Result<Made, Problem> {
-        let (validator_set, header, own) =
-            (self.client.validator_set().clone(), child.header.clone(), body.clone());
-        if !blocking(move || is_body(&validator_set, &header, &own)).await {
-            self.ledger.borrow().has_no_doomed_block()?;
-            return Err(kept_out_by(&child));
-        }
-        if child.header.mail.is_none() {
+        if child.mail.is_none() {
             return Ok(Made { bundle: body, ..Made::default() });
         }
-        if !follows(&child, parent) {
-            return Err(self.unless_a_twin(parent).await);
-        }
-        let bundle = self.bundle(child.id, caller).await?;
+        let bundle = self.bundle(child.id(), caller).await?;
         let made =
             blocking(move || Ok(Made::new(bundle.clone(), child.head, &Opened::new(&bundle)?)));
         made.await.map_err(|flaw: lattice_mail::Flaw| Code::InvalidBlock.because(flaw))
@@ -203,19 +190,15 @@ impl Gateway {
 
     async fn make_anew(
         &self,
-        terms: &ChainInfo,
+        terms: RulesInfo,
         parent: Tip,
         options: Options,
         body: Bytes,
     ) -> Result<Made, Problem> {
-        // A block that this disk has lost may be the first try.
-        self.ledger.borrow().may_sign()?;
-        let choices = self.ledger.borrow().choices(terms, parent)?;
-        let terms =
-            &under(terms, lattice_client::chosen(choices, options.rules.and_then(Wanted::hash))?);
-        let (number, hash) = (parent.number + 1, terms.rules);
+        let (number, hash) = (parent.number + 1, terms.hash);
         let (rules, mailbox) =
             tokio::try_join!(self.rules_soon(number, hash), self.mailbox_of(parent))?;
+        let rules = rules.rules;
         if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
             let own = body.clone();
             if blocking(move || Opened::new(&own)).await.is_ok() {
@@ -236,9 +219,9 @@ impl Gateway {
         let leeway = Leeway { time: options.time_ms.is_none(), take: options.take.is_none() };
         let offer = match options.take {
             Some(take) => Err(self.take(take, &mailbox).await?),
-            None => Ok(self.offer(terms, parent, &mailbox).await),
+            None => Ok(self.offer(terms, &mailbox).await),
         };
-        let (limits, cpu_ms) = (rules.limits, terms.rules_at(number).cpu_ms);
+        let (limits, cpu_ms) = (rules.limits, terms.cpu_ms);
         let block =
             Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);

@@ -5,11 +5,12 @@
 //! into no block. Senders share the room fairly, so a stranger who fills it pushes out only its own.
 
 use super::{keep::PEERS_AT_ONCE, store::Store};
-use crate::{Gateway, ledger::disk_fails};
+use crate::Gateway;
 use futures::{StreamExt, stream};
 use lattice_client::{Cursor, Shelf};
 use lattice_http::Problem;
 use lattice_mail::{Finality, Letter, Source};
+use lattice_producer::disk_fails;
 use lattice_protocol::{ChainName, encode};
 use std::{convert::Infallible, ops::Range, time::Duration};
 use tokio::time::sleep;
@@ -119,7 +120,7 @@ impl Gateway {
 
     /// One that stays is found after the next start.
     async fn remove_spares(&self, all: Vec<(ChainName, Range<u64>)>) {
-        let remove = move |store: &Store, disk: &crate::Disk| {
+        let remove = move |store: &Store, disk: &crate::Folder| {
             all.iter().try_for_each(|(from, numbers)| disk.remove(&store.spare_path(from, numbers)))
         };
         _ = self.in_store(remove).await;

@@ -15,7 +15,7 @@
 //! | `tallies` | how far each sender's messages are counted |
 
 use super::{Held, merge::add_received, tally::Tallies};
-use crate::disk::{Disk, DiskError, at, block_named, unsealed};
+use crate::folder::{DiskError, Folder, at, block_named, unsealed};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_mail::{Letter, Mailbox, Spares};
@@ -77,7 +77,7 @@ impl Store {
         Self { root: data.join("mail"), mailboxes: Mutex::default() }
     }
 
-    pub fn load(&self, disk: &Disk) -> Result<Held, DiskError> {
+    pub fn load(&self, disk: &Folder) -> Result<Held, DiskError> {
         let mut held = Held::default();
         let mut files = self.list(disk, "mailboxes")?;
         files.push(self.root.join("mailbox"));
@@ -121,7 +121,7 @@ impl Store {
     }
 
     /// Files that a crash left half written are removed.
-    fn list(&self, disk: &Disk, folder: &str) -> Result<Vec<PathBuf>, DiskError> {
+    fn list(&self, disk: &Folder, folder: &str) -> Result<Vec<PathBuf>, DiskError> {
         let (folder, mut whole) = (self.root.join(folder), Vec::new());
         let entries = match fs::read_dir(&folder) {
             Err(error) if error.kind() == NotFound => return Ok(whole),
@@ -149,7 +149,7 @@ impl Store {
     }
 
     /// By their names alone. Damage shows when one is needed.
-    pub fn spares(&self, disk: &Disk) -> Result<Spares, DiskError> {
+    pub fn spares(&self, disk: &Folder) -> Result<Spares, DiskError> {
         let mut all = Spares::default();
         for path in self.list(disk, "spare")? {
             let parts = || {
@@ -174,7 +174,7 @@ impl Store {
         })
     }
 
-    pub fn keep_letter(&self, disk: &Disk, letter: &Letter) -> Result<(), DiskError> {
+    pub fn keep_letter(&self, disk: &Folder, letter: &Letter) -> Result<(), DiskError> {
         disk.write(&self.letter_path(letter.sender(), letter.numbers().min()), &encode(letter))
     }
 
@@ -184,7 +184,7 @@ impl Store {
 
     pub fn keep_block(
         &self,
-        disk: &Disk,
+        disk: &Folder,
         block: u64,
         mailbox: &Mailbox,
         sent: &Sent,
@@ -204,7 +204,7 @@ impl Store {
     }
 
     /// What the file has for other receivers stays.
-    pub fn add_sent(&self, disk: &Disk, origin: Origin, sent: &Sent) -> Result<(), DiskError> {
+    pub fn add_sent(&self, disk: &Folder, origin: Origin, sent: &Sent) -> Result<(), DiskError> {
         let (path, _turn) = (self.sent_path(origin), self.mailboxes.lock());
         let mut all: Sent = read(&path)?.unwrap_or_default();
         all.retain(|(old, _)| sent.iter().all(|(new, _)| old != new));
@@ -216,7 +216,7 @@ impl Store {
         Ok(read(&self.root.join("tallies"))?.unwrap_or_default())
     }
 
-    pub fn keep_tallies(&self, disk: &Disk, all: &Tallies) -> Result<(), DiskError> {
+    pub fn keep_tallies(&self, disk: &Folder, all: &Tallies) -> Result<(), DiskError> {
         let _turn = self.mailboxes.lock();
         disk.write(&self.root.join("tallies"), &encode(all))
     }
@@ -231,7 +231,7 @@ impl Store {
 
     pub fn keep_unproven(
         &self,
-        disk: &Disk,
+        disk: &Folder,
         block: (u64, BlockId),
         envelope: &Bytes,
     ) -> Result<(), DiskError> {

@@ -4,31 +4,32 @@
 //! expires. So it decides for each such message, and its envelope stays on disk until it has.
 
 use super::{keep::PAUSE, outbox::Outbox, store::Origin};
-use crate::{Gateway, ledger::disk_fails};
+use crate::Gateway;
+use bytes::Bytes;
+use futures::future::OptionFuture;
 use lattice_client::blocking;
-use lattice_http::{Code, Problem, wire::BlockStatus};
+use lattice_http::{Code, Problem};
 use lattice_mail::{Finality, Letter, Mailbox, Opened};
+use lattice_producer::disk_fails;
 use lattice_protocol::{BlockId, ChainName, Header, Proof};
 use std::convert::Infallible;
 use tokio::time::{sleep, timeout};
 
 impl Gateway {
     /// It must return before the block leaves the queue.
-    pub(crate) async fn keep_unproven(&self, block: &BlockStatus) {
-        if block.stage.is_dead() || block.header.mail.is_none() {
+    pub(crate) async fn keep_unproven(&self, header: &Header, bundle: &Bytes) {
+        let (block, bundle) = ((header.number, header.id()), bundle.clone());
+        let envelope = || blocking(move || Some(Opened::new(&bundle).ok()?.envelope.before(&[])));
+        let Some(envelope) =
+            OptionFuture::from(header.mail.as_ref().map(|_| envelope())).await.flatten()
+        else {
             return;
-        }
-        self.insist((self.office.clone(), block.header.clone()), |disk, (office, header)| {
-            let bundle = match disk.load(header) {
-                Err(error) if error.is_a_loss() => return Ok(()),
-                draft => draft?.bundle,
-            };
-            let Ok(opened) = Opened::new(&bundle) else { return Ok(()) };
-            let block = (header.number, header.id());
-            office.given().0.keep_unproven(disk, block, &opened.envelope.before(&[]))
+        };
+        self.insist((self.office.clone(), block, envelope), |disk, (office, block, envelope)| {
+            office.given().0.keep_unproven(disk, *block, envelope)
         })
         .await;
-        self.office.change(|held| held.unproven.insert((block.number, block.id)));
+        self.office.change(|held| held.unproven.insert(block));
     }
 
     /// The same for an archived block that only its child shows to be final. Gives its parent's mailbox.
@@ -60,7 +61,7 @@ impl Gateway {
     /// The newest come first, since a message's proof needs the hashes of those after it.
     pub(super) async fn prove_all(&self) -> Result<(), Problem> {
         let _turn = self.office.proving.lock().await;
-        let last = self.ledger.borrow().final_number();
+        let last = self.final_number();
         let blocks = self.office.held.borrow().unproven.clone();
         for block in blocks.into_iter().rev().filter(|(number, _)| *number <= last) {
             match self.prove(block, &self.due_proof(last).await?).await {

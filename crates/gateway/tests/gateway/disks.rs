@@ -1,6 +1,6 @@
 //! A gateway whose disk fails.
 
-use crate::stand_in::{Validators, ZEROS, no, until};
+use crate::stand_in::{Validators, ZEROS, file_of, no, until};
 use lattice_client::Code;
 use lattice_files::testing::{Fault, follow, set_fault};
 use std::time::Duration;
@@ -11,7 +11,7 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
     let validators = Validators::start(4).await;
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     assert_eq!(gateway.patiently(&query, "doomed").await.0, 200);
-    let dead = gateway.data.path().join("dead");
+    let dead = gateway.data.path().join("log");
     follow(&dead);
     set_fault(&dead, Some(Fault::Full));
     validators.script(|_, path| {
@@ -44,13 +44,12 @@ async fn it_is_not_ready_from_a_failed_write_until_its_disk_works_again() {
     let gateway = validators.gateway().await;
     let is_ready = async || (gateway.get("/readyz").await.0 == 200).then_some(());
     until(is_ready).await;
-    let dead = gateway.data.path().join("dead");
-    follow(&dead);
-    set_fault(&dead, Some(Fault::Full));
+    let queue = gateway.data.path().join("queue");
+    std::fs::remove_dir(&queue).unwrap();
     until(async || gateway.post("", "one").await.1["detail"].as_str()?.find("disk")).await;
     assert_eq!(gateway.get("/readyz").await.0, 503);
     assert_eq!(gateway.get("/v1/status").await.1["synced"], false);
-    set_fault(&dead, None);
+    std::fs::create_dir(&queue).unwrap();
     until(is_ready).await;
     assert_eq!(std::fs::read_dir(gateway.data.path().join("queue")).unwrap().count(), 0);
 }
@@ -81,7 +80,7 @@ async fn a_repeat_writes_a_lost_or_damaged_file_again() {
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     let block = gateway.patiently(&query, "one").await.1;
     let queue = gateway.data.path().join("queue");
-    let file = queue.join(format!("{:020}-{}", 1, block["id"].as_str().unwrap()));
+    let file = file_of(gateway.data.path(), &block["id"]);
     let whole = std::fs::read(&file).unwrap();
     for is_removed in [true, false] {
         if is_removed { std::fs::remove_file(&file) } else { std::fs::write(&file, "junk") }
@@ -101,7 +100,7 @@ async fn a_repeat_does_not_confirm_a_file_whose_name_is_not_synced() {
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     let block = gateway.patiently(&query, "one").await.1;
     let queue = gateway.data.path().join("queue");
-    let file = queue.join(format!("{:020}-{}", 1, block["id"].as_str().unwrap()));
+    let file = file_of(gateway.data.path(), &block["id"]);
     std::fs::remove_file(file).unwrap();
     follow(&queue);
     set_fault(&queue, Some(Fault::Full));

@@ -14,7 +14,7 @@ use std::sync::{
 };
 
 /// Every backer is too slow for the gateway's block, and that block or its sibling becomes final.
-/// The proof is given only to a gateway whose deliveries keep ending so, or that has given up.
+/// The proof is given only to a gateway that keeps asking, or has given up.
 async fn end_of_a_slow_block(wins: bool) -> String {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
@@ -30,7 +30,8 @@ async fn end_of_a_slow_block(wins: bool) -> String {
     let refusals = Arc::new(AtomicUsize::new(0));
     let counted = refusals.clone();
     validators.script(move |_, path| {
-        (path == ["hand-in"]).then(|| counted.fetch_add(1, Relaxed)).and(no(Code::TooSlow))
+        counted.fetch_add(matches!(path, ["hand-in"] | [_, _, "final", _]).into(), Relaxed);
+        no(Code::TooSlow).filter(|_| path == ["hand-in"])
     });
     {
         let mut chain = validators.chain.lock();
@@ -39,7 +40,7 @@ async fn end_of_a_slow_block(wins: bool) -> String {
     let path = format!("/v1/blocks/{}", block["id"].as_str().unwrap());
     let stage = async || gateway.get(&path).await.1["stage"].as_str().map(String::from);
     let end = async || stage().await.filter(|stage| stage != "received");
-    until(async || (end().await.is_some() || refusals.load(Relaxed) > 8).then_some(())).await;
+    until(async || (end().await.is_some() || refusals.load(Relaxed) > 16).then_some(())).await;
     validators.script(move |_, path| match path {
         ["hand-in"] => no(Code::TooSlow),
         ["chains", _, "final", "1"] => Some(Json(&proof).into_response()),

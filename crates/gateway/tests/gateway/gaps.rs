@@ -1,11 +1,11 @@
 //! A gateway that has lost some files of its queue, and has later ones, or has one too many.
 
 use crate::{
-    archives::{keep_only, three_blocks},
+    archives::three_blocks,
     key_changes::copy_of,
     lost_disks::{draft, holding},
-    stand_in::{Gateway, Validators, ZEROS, assert_contested, until},
-    twins::twins_of,
+    stand_in::{Gateway, Validators, ZEROS, assert_contested, copy_file, file_of, until},
+    twins::{finalize_only, twins_of},
 };
 use lattice_protocol::Header;
 use serde_json::{Value, json};
@@ -22,10 +22,8 @@ async fn losing(validators: &Validators, numbers: &[u64]) -> (Vec<Value>, tempfi
         blocks.push(gateway.patiently("", bundle).await.1);
     }
     let copy = tempfile::tempdir().unwrap();
-    fs::create_dir(copy.path().join("queue")).unwrap();
-    for (number, block) in (1..).zip(&blocks).filter(|(number, _)| !numbers.contains(number)) {
-        let name = format!("queue/{number:020}-{}", id(block));
-        fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+    for (_, block) in (1..).zip(&blocks).filter(|(number, _)| !numbers.contains(number)) {
+        copy_file(&gateway, id(block), copy.path());
     }
     (blocks, copy)
 }
@@ -39,7 +37,9 @@ async fn waits_for(gateway: &Gateway, query: &str, block: &Value) {
     until(async || {
         let (status, body) = gateway.post(query, "new").await;
         assert_eq!(status, 503, "{body}");
-        body["detail"].as_str()?.contains(id(block)).then_some(())
+        // A file that is the only copy of its record tells no more than its number.
+        let names = [id(block).into(), format!("block {}, whose record", block["number"])];
+        names.iter().any(|name| body["detail"].to_string().contains(name)).then_some(())
     })
     .await;
 }
@@ -110,12 +110,10 @@ async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kep
         let origin = validators.chain.lock().included;
         let bundles = [BUNDLES[0], "\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"];
         let drafts = bundles.map(|bundle| draft(&validators, origin, bundle.len()));
-        fs::create_dir(disk.path().join("queue")).unwrap();
         for (bundle, draft) in bundles.iter().zip(&drafts) {
             let gateway = validators.gateway().await;
             until(async || (gateway.post_as_is("", bundle).await.0 == 200).then_some(())).await;
-            let name = format!("queue/{:020}-{}", 1, draft.id());
-            fs::copy(gateway.data.path().join(&name), disk.path().join(&name)).unwrap();
+            copy_file(&gateway, draft.id(), disk.path());
         }
         validators.script(holding(drafts.to_vec(), 0, None));
         validators.chain.lock().included = drafts[saved].tip();
@@ -126,23 +124,20 @@ async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kep
     }
 }
 
-/// Bug 1182. The third block has crossed alone, so it names its parent's old id.
+/// Bug 1182. The third block names its parent's old id.
 #[tokio::test]
 async fn a_queue_crosses_although_the_tips_own_file_is_lost() {
     for is_twin in [true, false] {
         let (validators, earlier, _archive, mut own) = three_blocks().await;
-        let (disk, old) = (copy_of(&earlier), "1".repeat(64));
+        let (disk, old) = (copy_of(&earlier), own[2].ruling.block);
         for lost in &own[..2] {
-            let name = format!("queue/{:020}-{}", lost.header.number, lost.ruling.block);
-            fs::remove_file(disk.path().join(name)).unwrap();
+            fs::remove_file(file_of(disk.path(), lost.ruling.block)).unwrap();
         }
-        let crossed = json!({ &old: own[2].ruling.block }).to_string();
-        fs::write(disk.path().join("twins.json"), crossed).unwrap();
         // The rival leaves the same head.
         let Header { parent_line, .. } = own[1].header;
         own[1].header.line = parent_line.then(if is_twin { b"b" } else { b"x" });
         let twins = twins_of(&validators, &own[..2]);
-        keep_only(&validators, &twins);
+        finalize_only(&validators, &twins[1]);
         let gateway = validators.gateway_on(disk, None).await;
         let (path, tip) = (format!("/v1/blocks/{old}?hint=true"), json!(twins[1].ruling.block));
         let has_moved = |it: &Value| it["parent"] == tip || it["stage"] == "orphaned";
@@ -158,7 +153,7 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
         let validators = Validators::start(4).await;
         let (blocks, disk) = losing(&validators, &[]).await;
         let block = &blocks[number - 1];
-        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+        fs::write(file_of(disk.path(), id(block)), "junk").unwrap();
         let gateway = validators.gateway_on(disk, None).await;
         waits_for(&gateway, "", block).await;
         assert_eq!(gateway.get("/readyz").await.0, 503);
@@ -173,7 +168,7 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
 async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent() {
     let validators = Validators::start(4).await;
     let (blocks, disk) = losing(&validators, &[]).await;
-    fs::write(disk.path().join(format!("queue/{:020}-{}", 3, id(&blocks[2]))), "junk").unwrap();
+    fs::write(file_of(disk.path(), id(&blocks[2])), "junk").unwrap();
     let gateway = validators.gateway_on(disk, None).await;
     waits_for(&gateway, "", &blocks[2]).await;
     let (status, _) = gateway.post(&format!("parent={}", id(&blocks[1])), "another").await;
@@ -184,8 +179,8 @@ async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent(
 async fn only_a_force_of_its_own_number_gives_a_damaged_block_up_and_that_outlasts_a_restart() {
     let validators = Validators::start(4).await;
     let (blocks, disk) = losing(&validators, &[]).await;
-    for (number, block) in (2..).zip(&blocks[1..]) {
-        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+    for block in &blocks[1..] {
+        fs::write(file_of(disk.path(), id(block)), "junk").unwrap();
     }
     let parent = format!("parent={}", id(&blocks[0]));
     let gateway = validators.gateway_on(disk, Some(3)).await;
@@ -214,13 +209,12 @@ async fn a_lost_block_can_be_posted_again_after_an_upgrade() {
 async fn two_files_that_are_gone_keep_their_places() {
     let (validators, gateway, _archive, own) = three_blocks().await;
     let disk = copy_of(&gateway);
-    fs::remove_file(disk.path().join("line")).unwrap();
+    fs::remove_dir_all(disk.path().join("log")).unwrap();
     let gateway = validators.gateway_on(disk, None).await;
     until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
     let disk = copy_of(&gateway);
     for lost in &own[..2] {
-        let name = format!("queue/{:020}-{}", lost.header.number, lost.ruling.block);
-        fs::remove_file(disk.path().join(name)).unwrap();
+        fs::remove_file(file_of(disk.path(), lost.ruling.block)).unwrap();
     }
     let gateway = validators.gateway_on(disk, None).await;
     waits_for(&gateway, &format!("parent={ZEROS}"), &json!({ "id": own[0].ruling.block })).await;
@@ -235,8 +229,8 @@ async fn two_files_that_are_gone_keep_their_places() {
 async fn two_damaged_blocks_keep_their_places_and_no_rate_keeps_them_out() {
     let validators = Validators::start(4).await;
     let (blocks, disk) = losing(&validators, &[]).await;
-    for (number, block) in (1..=2).zip(&blocks) {
-        fs::write(disk.path().join(format!("queue/{number:020}-{}", id(block))), "junk").unwrap();
+    for block in &blocks[..2] {
+        fs::write(file_of(disk.path(), id(block)), "junk").unwrap();
     }
     validators.chain.lock().allowance.interval_ms = 600_000;
     let gateway = validators.gateway_on(disk, None).await;

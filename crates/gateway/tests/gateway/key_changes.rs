@@ -5,10 +5,7 @@ use crate::{
     stand_in::{Answer, Gateway, Validators, ZEROS, assert_contested, no, until},
 };
 use axum::response::IntoResponse;
-use lattice_client::{
-    Code, Draft,
-    wire::{BlockStatus, HandInStep, Stage},
-};
+use lattice_client::{Code, Draft, wire::HandInStep};
 use lattice_protocol::{Candidate, Head};
 use std::fs;
 use tempfile::TempDir;
@@ -48,8 +45,11 @@ async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
     let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
     let (_, end) = until(async || Some(post().await).filter(|answer| answer.0 == 410)).await;
     assert_eq!(end["stage"], "dropped");
+    until(async || {
+        fs::read_dir(gateway.data.path().join("queue")).ok()?.next().is_none().then_some(())
+    })
+    .await;
     let copy = copy_of(&gateway);
-    assert_eq!(fs::read_dir(copy.path().join("dead")).unwrap().count(), 1);
     (gateway, copy)
 }
 
@@ -133,30 +133,19 @@ async fn a_retired_keys_block_is_not_signed_anew_against_the_chains_terms() {
     }
 }
 
-/// Bug 1625. The backup has the block queued, in a folder that the start prefers to the new disk's own.
+/// Bug 1625. The backup has the block queued, and is copied over the disk that has its end.
 #[tokio::test]
-async fn a_backups_folder_of_an_epoch_hides_no_death() {
+async fn a_backup_hides_no_death() {
     let validators = Validators::start(4).await;
-    let (block, disk) = (first_block(&validators), TempDir::new().unwrap());
-    let (own, backup) = (disk.path().join("own"), disk.path().join("epoch-1"));
-    let (name, death) =
-        (&block.header.body.chain, BlockStatus::new(&block.header.body, Stage::Orphaned));
-    lattice_gateway::found(&own, validators.set.clone(), name, &[], &[death]).unwrap();
-    lattice_gateway::found(
-        &backup,
-        validators.set.clone(),
-        name,
-        std::slice::from_ref(&block),
-        &[],
-    )
-    .unwrap();
-    fs::write(backup.join("genesis.json"), validators.set.genesis().to_json()).unwrap();
-    for name in ["owner", "dead"] {
-        fs::rename(own.join(name), disk.path().join(name)).unwrap();
-    }
+    let (block, earlier) = (first_block(&validators), validators.gateway().await);
+    assert_eq!(post_first(&earlier).await.0, 200);
+    let (backup, (_gateway, disk)) = (copy_of(&earlier), dropped(&validators).await);
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg("-a").arg(backup.path().join(".")).arg(disk.path()).status().unwrap().success());
+    validators.script(|_, _| None);
     let gateway = validators.gateway_on(disk, None).await;
     assert_eq!(gateway.patiently("", "next").await.1["parent"], ZEROS);
-    assert_eq!(gateway.get(&format!("/v1/blocks/{}", block.id())).await.1["stage"], "orphaned");
+    assert_eq!(gateway.get(&format!("/v1/blocks/{}", block.id())).await.1["stage"], "dropped");
 }
 
 /// Bug 1400. Lying backers show no holder the new signature, so all votes are for the retired key. The

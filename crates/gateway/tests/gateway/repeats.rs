@@ -4,7 +4,7 @@ use crate::{
     archives::{keep_only, three_blocks},
     key_changes::copy_of,
     lost_disks::{draft, holding},
-    stand_in::{Validators, ZEROS, assert_contested, no, until},
+    stand_in::{Validators, ZEROS, assert_contested, copy_file, file_of, no, until},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_client::Code;
@@ -21,18 +21,18 @@ async fn a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip() {
     let validators = Validators::start(4).await;
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
     let block = gateway.patiently(&query, "one").await.1;
-    let name = format!("queue/{:020}-{}", 1, block["id"].as_str().unwrap());
     let copy = tempfile::tempdir().unwrap();
-    fs::create_dir(copy.path().join("queue")).unwrap();
-    fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+    copy_file(&gateway, &block["id"], copy.path());
     validators.script(|_, _| no(Code::Busy));
     let gateway = validators.gateway_on(copy, None).await;
 
     let (status, body) = gateway.post(&query, "one").await;
     assert_eq!((status, &body["id"]), (200, &block["id"]), "{body}");
     assert_eq!(gateway.post(&query, "two").await.0, 500);
-    fs::remove_file(gateway.data.path().join(name)).unwrap();
-    assert_eq!(gateway.post(&query, "one").await.0, 500, "200 says that it is on disk");
+    fs::remove_file(file_of(gateway.data.path(), &block["id"])).unwrap();
+    assert_eq!(gateway.post(&query, "one").await.0, 200);
+    let file = fs::read(file_of(gateway.data.path(), &block["id"])).unwrap();
+    assert!(file.starts_with(b"one"), "200 says that it is on disk");
 }
 
 /// Begins more uploads than there is room for, and ends none. Gives the first answer's status.
@@ -77,12 +77,10 @@ async fn a_post_that_there_is_no_room_to_read_may_be_a_repeat() {
 async fn a_repeat_of_either_of_two_queued_siblings_is_known() {
     let (validators, query) = (Validators::start(4).await, format!("parent={ZEROS}"));
     let (copy, bundles) = (tempfile::tempdir().unwrap(), ["one", "two"]);
-    fs::create_dir(copy.path().join("queue")).unwrap();
     for bundle in bundles {
         let gateway = validators.gateway().await;
         let block = gateway.patiently(&query, bundle).await.1;
-        let name = format!("queue/{:020}-{}", 1, block["id"].as_str().unwrap());
-        fs::copy(gateway.data.path().join(&name), copy.path().join(&name)).unwrap();
+        copy_file(&gateway, &block["id"], copy.path());
     }
     validators.script(|_, _| no(Code::Busy));
     let gateway = validators.gateway_on(copy, None).await;
@@ -143,7 +141,8 @@ async fn a_body_that_is_stored_on_its_parents_twin_is_not_refused() {
     cut_to_seven_bytes(&validators, 2);
     let query = format!("parent={}", twin["id"].as_str().unwrap());
     assert_eq!(standby.patiently(&query, "12345678").await.0, 413);
-    assert_eq!(standby.post(&query, "\0\0\0\0\0\0\0\0").await.0, 500);
+    let (status, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
+    assert_eq!((status, &body["number"]), (200, &2.into()), "{body}");
 }
 
 /// Bug 1859.
@@ -154,7 +153,7 @@ async fn a_standby_that_cannot_write_does_not_call_a_stored_block_untaken() {
     until(async || (standby.get("/readyz").await.0 == 200).then_some(())).await;
     let stored = draft(&validators, validators.chain.lock().included, 8);
     validators.script(holding(vec![stored], 0, None));
-    fs::remove_dir_all(standby.data.path().join("dead")).unwrap();
+    fs::remove_dir_all(standby.data.path().join("queue")).unwrap();
     assert_eq!(standby.post(&query, "another").await.0, 503);
     assert_eq!(standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await.0, 500);
 }
@@ -180,9 +179,8 @@ async fn a_standby_does_not_call_the_repeat_of_a_missed_block_untaken() {
     let standby = validators.gateway().await;
     standby.patiently("", "a").await;
     keep_only(&validators, &proofs[..1]);
-    until(async || standby.data.path().join("final").exists().then_some(())).await;
-    let disk = tempfile::tempdir().unwrap();
-    fs::copy(standby.data.path().join("final"), disk.path().join("final")).unwrap();
+    until(async || standby.data.path().join("final-proof").exists().then_some(())).await;
+    let disk = copy_of(&standby);
     keep_only(&validators, &proofs);
     validators.script(|_, _| no(Code::NotSynced));
     let (restarted, parent) = (validators.gateway_on(disk, None).await, proofs[0].ruling.block);

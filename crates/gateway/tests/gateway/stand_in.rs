@@ -326,3 +326,17 @@ pub async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
     }
     panic!("waited in vain");
 }
+
+/// The file in `data` that has the bundle of the block with this id.
+pub fn file_of(data: &std::path::Path, id: impl serde::Serialize) -> std::path::PathBuf {
+    let (id, files) = (json!(id), std::fs::read_dir(data.join("queue")).unwrap());
+    let mut paths = files.map(|it| it.unwrap().path());
+    paths.find(|it| it.to_str().unwrap().ends_with(id.as_str().unwrap())).expect("it is queued")
+}
+
+/// Copies that file alone into the data directory `to`.
+pub fn copy_file(from: &Gateway, id: impl serde::Serialize, to: &std::path::Path) {
+    let file = file_of(from.data.path(), id);
+    std::fs::create_dir_all(to.join("queue")).unwrap();
+    std::fs::copy(&file, to.join("queue").join(file.file_name().unwrap())).unwrap();
+}

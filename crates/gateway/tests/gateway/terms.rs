@@ -30,9 +30,10 @@ async fn posts_under_the_next_terms_are_answered_once_the_first_is_included() {
 
     let disk = copy_of(&gateway);
     let files = std::fs::read_dir(disk.path().join("queue")).unwrap();
-    let name =
-        files.map(|it| it.unwrap().file_name()).find(|it| it.to_str().unwrap().contains("02-"));
-    let id = name.unwrap().to_str().unwrap().split_once('-').unwrap().1.to_owned();
+    let name = files
+        .map(|it| it.unwrap().file_name())
+        .find(|it| it.to_str().unwrap().contains("0000002-"));
+    let id = name.unwrap().to_str().unwrap().rsplit_once('-').unwrap().1.to_owned();
     let status = gateway.get(&format!("/v1/blocks/{id}?hint=true")).await.1;
     let header: Header = serde_json::from_value(status["header"].clone()).unwrap();
     {

@@ -32,6 +32,19 @@ fn after_a_rival(blocks: &mut [Proof]) {
     }
 }
 
+/// As [`keep_only`], but backers are too busy to judge a block.
+pub fn finalize_only(validators: &Validators, tip: &Proof) {
+    keep_only(validators, std::slice::from_ref(tip));
+    let tip = tip.clone();
+    validators.script(move |_, path| match path {
+        [_, _, "final", at] if *at == tip.header.number.to_string() => {
+            Some(Json(&tip).into_response())
+        }
+        [_, _, "final", at] if at.parse::<u64>().ok()? < tip.header.number => no(Code::Expired),
+        _ => None,
+    });
+}
+
 async fn stage_after(gateway: &Gateway, own: &Proof, before: &str) -> Value {
     let path = format!("/v1/blocks/{}", own.ruling.block);
     let is_new = |it: &Value| it["stage"].as_str().is_some_and(|stage| stage != before);
@@ -40,16 +53,25 @@ async fn stage_after(gateway: &Gateway, own: &Proof, before: &str) -> Value {
 
 /// Bug 1161.
 #[tokio::test]
-async fn the_children_of_a_twin_are_dropped_until_they_are_final_too() {
+async fn the_children_of_a_twin_go_on_behind_it() {
     let (validators, gateway, _archive, own) = three_blocks().await;
     let twins = twins_of(&validators, &own);
-    keep_only(&validators, &twins[..1]);
+    finalize_only(&validators, &twins[0]);
+    let mut parent = json!(twins[0].ruling.block);
     for child in &own[1..] {
-        assert_eq!(stage_after(&gateway, child, "received").await["stage"], "dropped");
+        let path = format!("/v1/blocks/{}", child.ruling.block);
+        let status =
+            until(async || Some(gateway.get(&path).await.1).filter(|it| it["parent"] == parent))
+                .await;
+        assert_eq!(
+            json!([status["stage"], status["replaces"]]),
+            json!(["received", child.ruling.block])
+        );
+        parent = status["id"].clone();
     }
     keep_only(&validators, &twins);
     for (child, twin) in own.iter().zip(&twins).skip(1) {
-        let status = stage_after(&gateway, child, "dropped").await;
+        let status = stage_after(&gateway, child, "received").await;
         assert_eq!(json!([status["stage"], status["id"]]), json!(["final", twin.ruling.block]));
     }
 }
@@ -66,21 +88,18 @@ async fn an_archive_has_its_own_bundles_under_their_twins_ids() {
 #[tokio::test]
 async fn a_repeat_on_a_twins_old_id_is_not_called_untaken() {
     let (validators, gateway, _archive, own) = three_blocks().await;
-    keep_only(&validators, &twins_of(&validators, &own[..1]));
+    finalize_only(&validators, &twins_of(&validators, &own[..1])[0]);
     let query = format!("current=true&parent={}", own[0].ruling.block);
-    for block in &own {
-        stage_after(&gateway, block, "received").await;
-    }
-    let (_, block) =
-        until(async || Some(gateway.post(&query, "d").await).filter(|it| it.0 == 200)).await;
+    stage_after(&gateway, &own[0], "received").await;
+    let (status, block) = gateway.patiently(&query, "b").await;
+    assert_eq!((status, &block["header"]["line"]), (200, &json!(own[1].header.line)));
     validators.script(|_, path| no(Code::NotSynced).filter(|_| is_look(path)));
-    // A look that was under way may yet let it answer for certain.
-    until(async || {
-        let (status, body) = gateway.post(&query, "d").await;
-        assert!(status == 500 || (status, &body["id"]) == (200, &block["id"]), "{body}");
-        (status == 500).then_some(())
-    })
-    .await;
+    let (status, body) = gateway.post(&query, "b").await;
+    assert_eq!(
+        json!([status, body["header"]["line"], body["at_least"]]),
+        json!([200, own[1].header.line, true])
+    );
+    assert_eq!(gateway.post(&query, "d").await.0, 500);
 }
 
 /// Bug 1171.
@@ -100,19 +119,6 @@ async fn a_queue_crosses_onto_the_tips_twin_although_earlier_proofs_have_expired
         }
         assert_eq!(parent, Some(twins[1].ruling.block));
     }
-}
-
-/// Bug 1925. Its twin of an epoch between has ended.
-#[tokio::test]
-async fn a_block_that_gets_its_first_id_back_is_known_by_it() {
-    let (validators, _earlier, _archive, own) = three_blocks().await;
-    let (disk, id) = (tempfile::tempdir().unwrap(), own[0].ruling.block.to_string());
-    std::fs::write(disk.path().join("twins.json"), json!({ &id: "1".repeat(64) }).to_string())
-        .unwrap();
-    let gateway = validators.gateway_on(disk, None).await;
-    assert_eq!(gateway.patiently("", "a").await.1["id"], id);
-    assert_eq!(gateway.get(&format!("/v1/blocks/{id}?hint=true")).await.1["stage"], "received");
-    assert_eq!(gateway.patiently(&format!("parent={id}"), "b").await.1["parent"], id);
 }
 
 /// Bug 1180.

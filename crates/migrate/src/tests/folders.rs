@@ -1,6 +1,6 @@
 use super::{Stopped, arrived, each_version, quiet};
 use crate::{disk::files_in, export, hand_in, move_gateway, status};
-use lattice_protocol::{BlockId, ChainName, Proof, SigningKey};
+use lattice_protocol::{BlockId, ChainName, Proof};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -144,29 +144,23 @@ fn an_export_has_every_final_block_and_its_proofs_can_be_handed_in() {
 fn a_gateways_queue_crosses_and_a_damaged_block_keeps_its_place() {
     for stopped in each_version() {
         let (new, _) = stopped.closed(&stopped.successor());
-        let key = SigningKey::new(
-            &serde_json::from_value(stopped.told["producer"]["secret"].clone()).unwrap(),
-        );
         let (old, moved) = (stopped.root.join("gateway"), stopped.root.join("moved"));
         let queue = files_in(&old.join("queue")).unwrap();
         fs::write(&queue[0], "damage").unwrap();
-        assert!(move_gateway((&old, &old.join("inside")), &new, Some(&key)).is_err());
+        assert!(move_gateway((&old, &old.join("inside")), &new).is_err());
         let other = Stopped::of_version(stopped.old.genesis().version % 3 + 1);
-        assert!(
-            move_gateway((&old, &moved), &other.closed(&other.successor()).0, Some(&key)).is_err()
-        );
+        assert!(move_gateway((&old, &moved), &other.closed(&other.successor()).0).is_err());
 
-        let done = move_gateway((&old, &moved), &new, Some(&key)).unwrap();
+        let done = move_gateway((&old, &moved), &new).unwrap();
         assert_eq!((done.queued, &done.damaged[..]), (queue.len() - 1, &queue[..1]));
-        let files = files_in(&moved.join("queue")).unwrap();
+        let files = files_in(&moved.join("inherited/queue")).unwrap();
         assert!(files.iter().map(|it| it.file_name()).eq(queue.iter().map(|it| it.file_name())));
         let last = fs::read(files.last().unwrap()).unwrap();
-        let (header, ..): (lattice_protocol::SignedHeader, Vec<u8>, Option<u64>) =
+        let (header, bundle): (lattice_protocol::Header, Vec<u8>) =
             lattice_protocol::decode(crate::gateway::unsealed(&last).unwrap()).unwrap();
         let taken: Vec<BlockId> = serde_json::from_value(stopped.told["taken"].clone()).unwrap();
         assert!(
-            header.check(&new.predecessor().unwrap()).is_ok()
-                && taken.last() == Some(&header.body.id())
+            lattice_client::describes(&new, &header, &bundle) && taken.last() == Some(&header.id())
         );
         assert!(
             lattice_gateway::vet_format(&moved).is_ok()

@@ -3,17 +3,19 @@
 //! Each pass decides every waiting post anew, from the state alone. So posts overlap, and nothing that a
 //! decision rests on can change before it takes effect.
 
+mod make;
 mod parents;
 mod plan;
 mod reply;
 mod room;
 
-pub(crate) use plan::disk_fails;
+pub use plan::disk_fails;
+pub use reply::{failed, in_doubt};
 pub(crate) use room::Spent;
 
 use crate::{
     Action, Producer,
-    event::{Answer, Ask, Post, Ticket},
+    event::{Answer, Ask, Place, Post, Ticket},
     log::Written,
     queue::Receipt,
     record::{Bundle, PostId, Record, Signed},
@@ -23,11 +25,11 @@ use lattice_http::{Code, Problem};
 use plan::Plan;
 
 /// How long a post waits for the validators.
-const PATIENCE_MS: u64 = 5000;
-/// A post on a block that is still on its way from here may go by a look that began so much earlier. A
-/// team that awaits each answer is then not held to one block for each round trip. It misses only a rival
-/// that was included within this time, and then ends as lost.
-const LOOK_AHEAD_MS: u64 = 250;
+pub(crate) const PATIENCE_MS: u64 = 5000;
+/// How long it waits to hear that an outage is over, or that a doubt is settled.
+const GLANCE_MS: u64 = 500;
+/// For so much of an outage, a post that may be a repeat waits for the network. Then it is left in doubt.
+const OUTAGE_MS: u64 = 20_000;
 
 pub(crate) struct Arrival {
     ticket: Ticket,
@@ -52,6 +54,8 @@ enum Halt {
     Waits(&'static str),
     /// For what may have its place, and this is the reply if that takes too long.
     Doubts(Problem),
+    /// An earlier try may be stored where the gateway cannot see it.
+    Blind(Problem),
     /// For a job, or for an earlier post.
     Works,
     /// By the chain as it is known here.
@@ -72,6 +76,23 @@ impl Arrival {
         Self { ticket, post, at, waits_since_ms: None, queued: None }
     }
 
+    /// It must go by all that was final then.
+    fn began(&self) -> Moment {
+        self.post.began.unwrap_or(self.at)
+    }
+
+    fn may_be_a_repeat(&self) -> bool {
+        self.post.parent.is_some() && !self.post.purpose.is_trial()
+    }
+
+    /// A team would pay twice on a false "not taken", which takes a sight of the parent's children.
+    fn in_doubt(&self, why: Problem) -> Problem {
+        match self.post.parent.filter(|_| self.may_be_a_repeat()) {
+            Some(parent) => in_doubt(&why.detail, parent).retry_in(1000),
+            None => why,
+        }
+    }
+
     /// Its number, once it is in the queue.
     pub fn number(&self) -> Option<u64> {
         self.queued.map(|queued| queued.post.number)
@@ -88,10 +109,11 @@ impl Producer {
                 reply = self.decide(&mut arrival, has_turn);
             }
             if arrival.queued.is_some() {
-                reply = self.reply_to_queued(&mut arrival);
+                reply =
+                    self.reply_to_queued(&mut arrival).map(|it| Action::Reply(arrival.ticket, it));
             }
             if let Some(reply) = reply {
-                self.actions.push_back(Action::Reply(arrival.ticket, reply));
+                self.actions.push_back(reply);
             } else {
                 has_turn &= arrival.post.parent.is_some() || arrival.queued.is_some();
                 self.arrivals.push(arrival);
@@ -99,54 +121,74 @@ impl Producer {
         }
     }
 
-    fn decide(&mut self, arrival: &mut Arrival, has_turn: bool) -> Option<Reply> {
-        let (at, is_current) = (arrival.at, arrival.post.is_current);
-        let has_looked = self.looks.has_any_since(at);
-        let may_waive = !is_current && self.view.is_fresh(self.now.ms());
+    /// Whether it has all that the post must go by, and asks for a look if not.
+    fn has_looked_for(&mut self, arrival: &Arrival) -> bool {
+        let is_sure = self.view.is_fresh(self.now.ms()) && self.looks.doubt_since_ms().is_none();
+        let may_waive = !arrival.post.is_current && is_sure;
         if !may_waive {
-            self.looks.want_since(at);
+            self.looks.want_since(arrival.began());
         }
-        let waits_for = match self.plan(arrival, has_turn) {
+        may_waive || self.looks.has_any_since(arrival.began())
+    }
+
+    fn decide(&mut self, arrival: &mut Arrival, has_turn: bool) -> Option<Action> {
+        let (ticket, is_trial) = (arrival.ticket, arrival.post.purpose.is_trial());
+        let (is_sure, has_looked) =
+            (self.has_looked_for(arrival), self.looks.has_any_since(arrival.began()));
+        let reply = match self.plan(arrival, has_turn) {
+            Ok(Plan::Repeat(post)) if is_trial => {
+                let header = self.status_of(post)?.header;
+                return Some(Action::Placed(ticket, Place::Taken(header)));
+            }
             Ok(Plan::Repeat(post)) => {
                 arrival.queued = Some(Queued { post, written: None });
                 return None;
             }
-            Ok(Plan::Take(signed)) if has_looked || may_waive || self.looks_ahead(&signed, at) => {
+            Ok(Plan::Place(place)) if is_sure => return Some(Action::Placed(ticket, *place)),
+            Ok(Plan::Take(signed)) if is_sure => {
                 arrival.queued = Some(self.take(*signed, &arrival.post));
                 return None;
             }
-            Err(Halt::Ended(end)) => return Some(self.reply_by_end(end, &arrival.post)),
-            Err(Halt::Refused(why)) if has_looked || may_waive && why.code.is_passing() => {
-                return Some(Err(why));
-            }
-            Err(Halt::Works) if has_looked || may_waive => {
+            Err(Halt::Ended(end)) => self.reply_by_end(end, &arrival.post),
+            Err(Halt::Refused(why)) if has_looked || is_sure && why.code.is_passing() => Err(why),
+            Err(Halt::Works) if is_sure => {
                 arrival.waits_since_ms = None;
                 return None;
             }
-            Err(Halt::Waits(what)) => what,
-            Err(Halt::Doubts(why)) => {
-                return self.is_due(at.ms() + PATIENCE_MS).then_some(Err(why));
+            Err(Halt::Blind(why)) if is_sure => Err(arrival.in_doubt(why)),
+            Err(Halt::Doubts(why)) if is_sure && self.has_surveyed() => {
+                let is_moving = self.view.is_moving(self.now.ms());
+                let patience_ms = if is_moving { PATIENCE_MS } else { GLANCE_MS };
+                Err(self.is_due(arrival.at.ms() + patience_ms).then_some(why)?)
+            }
+            Err(Halt::Doubts(why)) => Err(self.wait(arrival, why)?),
+            Err(Halt::Waits(what)) if is_sure => {
+                let why = Code::Unavailable.because(format!("the gateway waits for {what}"));
+                Err(self.wait(arrival, why)?)
             }
             // A refusal is a promise, so it takes a look even if its post has waived that.
-            Ok(Plan::Take(_)) | Err(Halt::Refused(_) | Halt::Works) => {
-                self.looks.want_since(at);
-                "a current look at its chain"
+            _ => {
+                self.looks.want_since(arrival.began());
+                let failure = self.looks.failure_since(arrival.began()).cloned();
+                match failure {
+                    Some(denial) if denial.code == Code::UnknownChain => Err(denial),
+                    failure => Err(self.wait(arrival, unheard(failure))?),
+                }
             }
         };
-        let failure = self.looks.failure_since(at).cloned();
-        if let Some(denial) = failure.clone().filter(|why| why.code == Code::UnknownChain) {
-            return Some(Err(denial));
-        }
-        let since_ms = *arrival.waits_since_ms.get_or_insert(self.now.ms());
-        self.is_due(since_ms + PATIENCE_MS).then(|| {
-            let cause = failure.map(|why| format!(": {why}")).unwrap_or_default();
-            Err(Code::Unavailable.because(format!("the gateway waits for {waits_for}{cause}")))
-        })
+        Some(Action::Reply(ticket, reply))
     }
 
-    fn looks_ahead(&self, signed: &Signed, arrived: Moment) -> bool {
-        self.path.offers(PostId::parent_of(&signed.header))
-            && self.looks.has_any_within(LOOK_AHEAD_MS, arrived)
+    /// Gives `why` once the post has waited for the validators long enough.
+    fn wait(&mut self, arrival: &mut Arrival, why: Problem) -> Option<Problem> {
+        let since_ms = *arrival.waits_since_ms.get_or_insert(self.now.ms());
+        let is_out = self.view.proven().is_some() && !self.view.is_moving(self.now.ms());
+        let mut until_ms = since_ms + if is_out { GLANCE_MS } else { PATIENCE_MS };
+        if arrival.may_be_a_repeat() {
+            // Only the network can say whether it repeats a final block, and a short outage may end.
+            until_ms = until_ms.max(self.view.rose_ms.min(arrival.at.ms()) + OUTAGE_MS);
+        }
+        self.is_due(until_ms).then(|| arrival.in_doubt(why))
     }
 
     fn take(&mut self, signed: Signed, post: &Post) -> Queued {
@@ -158,13 +200,15 @@ impl Producer {
         Queued { post: id, written: Some(written) }
     }
 
+    /// A bundle always has its block's record in the same batch, so the edge can keep them together.
     pub(crate) fn write_post(&mut self, signed: Signed, bundle: &Bundle) -> Written {
-        self.write_bundle(&signed, bundle);
+        self.asks.give(Ask::Bundle(signed.bundle_key(), None), Answer::Bundle(bundle.clone()));
+        self.write(Record::Bundle { number: signed.header.number, bundle: bundle.clone() });
         self.write(Record::Signed(signed))
     }
+}
 
-    pub(crate) fn write_bundle(&mut self, signed: &Signed, bundle: &Bundle) -> Written {
-        self.asks.give(Ask::Bundle(signed.bundle_key(), None), Answer::Bundle(bundle.clone()));
-        self.write(Record::Bundle { number: signed.header.number, bundle: bundle.clone() })
-    }
+pub(crate) fn unheard(failure: Option<Problem>) -> Problem {
+    let cause = failure.map(|why| format!(": {why}")).unwrap_or_default();
+    Code::Unavailable.because(format!("the gateway has not heard of its chain lately{cause}"))
 }

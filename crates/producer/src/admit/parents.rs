@@ -13,7 +13,9 @@ use lattice_protocol::{BlockId, Header, Tip};
 
 /// It is no 409, since the rival may still lose, and this body win at another gateway.
 pub(super) fn contested(rival: Option<Tip>) -> Problem {
-    let why = "another block is in the way, and is not final: post this again on the same parent";
+    let name =
+        rival.map_or("another block".into(), |it| format!("block {}, {},", it.number, it.id));
+    let why = format!("{name} is in the way, and is not final: post this again on the same parent");
     Problem { rival: rival.map(Box::new), ..Code::Contested.because(why) }
 }
 
@@ -81,13 +83,23 @@ impl Producer {
         }
         let stage = self.standing(parent).map(|it| it.stage);
         let rival = self.path.offered_at(parent.number + 1).and_then(|(_, block)| block);
+        let child = self.path.offered().find(|it| it.0.number == parent.number + 1);
+        if child.is_some_and(|it| self.queue.was_slow(it.0)) {
+            self.may_go_on(self.now.ms()).map_err(Halt::Doubts)?;
+        }
+        let is_unseen = parent != self.view.included_tip(proven).into();
+        if let Some(why) = self.lacks().filter(|_| parent.number > top.post.number) {
+            return Err(Halt::Doubts(why));
+        }
         Err(Halt::Refused(match stage {
             Some(Stage::Dropped) => Code::Dropped.because("the parent is dropped"),
             Some(dead) if dead.is_dead() => {
                 Code::ParentFailed.because(format!("the parent is {dead}"))
             }
-            None if parent.number > top.post.number => Code::Unavailable
-                .because("the parent is neither included nor in this queue: post it here first"),
+            None if is_unseen => {
+                let why = "the parent is not seen on the relay chain, nor in this queue: post it here first";
+                return Err(Halt::Blind(Code::Unavailable.because(why)));
+            }
             _ => contested(rival.and_then(|id| self.view.header(id)).map(Header::tip)),
         }))
     }
@@ -102,6 +114,9 @@ impl Producer {
         let finalized = self.view.final_tip(proven);
         let (mut id, mut ancestor) = (id, parent);
         while ancestor.number > finalized.number {
+            if self.is_flawed(ancestor.number, id) && !self.queue.is_live(ancestor) {
+                return Err(Code::ParentFailed.because(format!("block {id} has failed")).into());
+            }
             let Some(header) = self.view.header(id) else {
                 let has_failed = self.asks.want(Ask::Header(id, None)).is_some();
                 return if has_failed { Ok(()) } else { Err(Halt::Waits("an ancestor's header")) };

@@ -3,38 +3,39 @@
 use super::{Arrival, Halt, parents::contested};
 use crate::{
     Producer,
-    event::{Ask, Post},
-    path::Parent,
+    event::{Ask, Job, Place, Post, Purpose},
     record::{PostId, Signed},
-    sign::Draft,
     terms,
     view::{End, Proven},
 };
 use lattice_http::{Code, Problem};
-use lattice_protocol::BlockId;
+use lattice_protocol::{BlockId, Header};
 
 pub(super) enum Plan {
     Repeat(PostId),
     Take(Box<Signed>),
+    Place(Box<Place>),
 }
 
-pub(crate) fn disk_fails() -> Problem {
+pub fn disk_fails() -> Problem {
     Code::Unavailable.because("the gateway cannot use its disk, which may be full or damaged")
 }
 
 impl Producer {
     pub(super) fn plan(&mut self, arrival: &Arrival, has_turn: bool) -> Result<Plan, Halt> {
         let (post, proven) = (&arrival.post, self.view.proven().cloned());
-        if post.bundle.bytes().is_empty() {
+        let is_trial = post.purpose.is_trial();
+        if post.bundle.bytes().is_empty() && !is_trial {
             return Err(Code::EmptyBundle.because("a bundle has at least one byte").into());
         }
-        if let Some(proven) = &proven {
+        if let Some(proven) = proven.as_ref().filter(|_| !is_trial) {
             self.encode(proven, &post.bundle);
         }
+        let stage = || Job::Stage(post.bundle.clone());
         let parent = match (post.parent, self.path.top) {
             (Some(named), _) => self.find_parent(named, arrival.ticket)?,
             (None, Some(top)) if has_turn => top.post,
-            (None, _) => return Err(Halt::Works),
+            (None, _) => return self.check_if(post.needs_room, stage()).and(Err(Halt::Works)),
         };
         let id @ PostId { number, .. } = self.id_of(post, parent);
         // These two need no word from the validators, so they are answered in an outage too.
@@ -49,15 +50,38 @@ impl Producer {
             self.asks.want(Ask::Final(number));
             return Err(Halt::Waits("the proof of the final block in that place"));
         }
-        let signed = if number <= self.view.included_tip(&proven).number {
-            self.adopt(&proven, id, post)?
-        } else {
-            let parent = self.free_parent(&proven, parent, post.parent)?;
-            self.make(&proven, id, parent, post)?
-        };
-        if self.log.is_failing() {
-            return Err(disk_fails().into());
+        // Its drop may not be on disk, so a restart could offer it again.
+        if self.log.is_failing() && self.queue.get(id).is_some() {
+            return Err(Halt::Blind(disk_fails()));
         }
+        let staged = self.check_if(post.needs_room, stage());
+        if number <= self.view.included_tip(&proven).number {
+            let header = self.adopt(&proven, id, post)?;
+            if is_trial {
+                return Ok(Plan::Place(Place::Taken(header).into()));
+            }
+            self.check_disk(staged)?;
+            return Ok(Plan::Take(
+                self.new_turn(&proven, header, &post.bundle, post.wishes).into(),
+            ));
+        }
+        let top = self.free_parent(&proven, parent, post.parent)?;
+        if is_trial {
+            self.may_extend(&proven, None)
+                .and(self.may_go_on(self.now.ms()))
+                .map_err(Halt::Doubts)?;
+            if post.purpose == Purpose::Search && post.parent.is_some() {
+                self.search(&proven, (id, parent), arrival.at)?;
+            }
+            let place = Place::Free(top.tip, terms::choices(&proven.chain, top));
+            return Ok(Plan::Place(place.into()));
+        }
+        let made = self.make(&proven, id, top, post);
+        let made = made.and_then(|it| self.check_disk(staged).map(|()| it));
+        let signed =
+            made.map_err(|halt| self.unless_stored(&proven, (id, parent), arrival, halt))?;
+        self.unless_invalid(id, &signed)?;
+        self.may_begin(&proven, post, &signed.header)?;
         Ok(Plan::Take(signed.into()))
     }
 
@@ -73,7 +97,11 @@ impl Producer {
 
     /// Another gateway, or an earlier disk, may have had this very post included. The terms then have
     /// nothing more to say.
-    fn adopt(&mut self, proven: &Proven, id: PostId, post: &Post) -> Result<Signed, Halt> {
+    fn adopt(&mut self, proven: &Proven, id: PostId, post: &Post) -> Result<Header, Halt> {
+        let tip = self.view.included_tip(proven);
+        if tip.number == id.number && tip.line != id.line {
+            return Err(contested(Some(tip)).into());
+        }
         self.trace_included(proven, id.number);
         let included = self.path.included_at(id.number).and_then(|(_, it)| self.view.header(it));
         let header = included.ok_or(Halt::Waits("the header of the block in that place"))?.clone();
@@ -81,9 +109,7 @@ impl Producer {
             return Err(contested(Some(header.tip())).into());
         }
         self.agrees(header.id(), post)?;
-        let (turn, epoch, bundle) = (self.queue.next_turn(), proven.epoch(), post.bundle.hash());
-        let module = proven.chain.rules_of(&header).module;
-        Ok(Signed { turn, epoch, header, bundle, module, wishes: post.wishes })
+        Ok(header)
     }
 
     /// A line leaves the head out, so a block with the post's body may have another than the post names.
@@ -93,44 +119,5 @@ impl Producer {
             Some(header) => Err(contested(Some(header.tip()))),
             None => Ok(()),
         }
-    }
-
-    fn make(
-        &mut self,
-        proven: &Proven,
-        id: PostId,
-        parent: Parent,
-        Post { bundle, wishes, mail, .. }: &Post,
-    ) -> Result<Signed, Halt> {
-        terms::may_take(&proven.chain, self.key.public())?;
-        self.may_extend(proven, Some(id)).map_err(Halt::Doubts)?;
-        self.has_room(proven, id.number)?;
-        let turn = self.queue.next_turn();
-        let draft = |terms, head| {
-            let (bundle, wishes) = (bundle.clone(), *wishes);
-            Draft {
-                turn,
-                post: id,
-                parent: parent.tip,
-                terms,
-                bundle,
-                wishes,
-                head,
-                mail: mail.clone(),
-            }
-        };
-        let choose = |named| terms::choose(&proven.chain, parent, named, bundle.bytes().len());
-        // A team that states a head may have built on the old module, before it knew of an upgrade.
-        let choices = terms::choices(&proven.chain, parent);
-        let is_open =
-            wishes.rules.is_none() && choices.iter().any(|it| it.module != choices[0].module);
-        for terms in choices.iter().filter(|_| is_open && wishes.head.is_some()) {
-            let Ok(terms) = choose(Some(terms.hash)) else { continue };
-            match self.sign(proven, draft(terms, None)).ok_or(Halt::Works)? {
-                Err(why) if !why.code.is_passing() => {}
-                made => return Ok(made?),
-            }
-        }
-        Ok(self.sign(proven, draft(choose(wishes.rules)?, wishes.head)).ok_or(Halt::Works)??)
     }
 }

@@ -1,23 +1,39 @@
 //! The reply to a post that is in the queue, or has ended.
 
-use super::{Arrival, Queued, Reply, plan::disk_fails};
+use super::{Arrival, PATIENCE_MS, Queued, Reply, disk_fails};
 use crate::{
     Producer,
     event::{Ask, Post},
     log::Written,
+    queue::Receipt,
     record::PostId,
     view::End,
 };
-use lattice_http::{Code, Problem, wire::Stage};
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::BlockId;
 
 /// How long the first post under new terms waits to be included.
-const HOLD_MS: u64 = 30_000;
+pub(super) const HOLD_MS: u64 = 20_000;
+
+/// By then the edge has tried a failed write again.
+const RETRY_MS: u64 = 1000;
 
 /// A 429 or 503 would say that it is not taken.
-fn in_doubt(why: &str, parent: lattice_protocol::BlockId) -> Problem {
-    let why =
-        format!("{why}, so this post may be taken or not: post it again with parent={parent}");
-    Code::Internal.because(why).retry_in(1000)
+pub fn in_doubt(why: &str, parent: BlockId) -> Problem {
+    Code::Internal.because(format!(
+        "{why}, so this post or an earlier one may be taken: post it again with parent={parent}"
+    ))
+}
+
+/// The answer to a post whose block has failed or was dropped.
+pub fn failed(status: BlockStatus) -> Problem {
+    let code = if status.stage.is_dead() { Code::BlockFailed } else { Code::Dropped };
+    let reason = status.reason.as_deref().unwrap_or_default();
+    let problem = code.because(format!("the block is {}: {reason}", status.stage));
+    Problem { block: Some(status.into()), ..problem }
 }
 
 impl Producer {
@@ -46,22 +62,31 @@ impl Producer {
         };
         arrival.queued = Some(Queued { post, written: Some(written) });
         let Some(durable) = self.log.durable(written.max(newest)) else {
-            return self.log.is_failing().then(|| Err(in_doubt(&disk_fails().detail, parent)));
+            let has_failed = self.log.is_failing() && self.is_due(arrival.at.ms() + RETRY_MS);
+            return has_failed.then(|| Err(in_doubt(&disk_fails().detail, parent)));
         };
+        let is_current = self.has_looked_for(arrival);
+        let is_decided = self.final_number() >= post.number;
+        // In an outage its stage can have come no further. A start cannot tell that yet.
+        let may_learn = self.view.is_moving(self.now.ms()) || self.view.proven().is_none();
+        if (is_decided || !is_current && may_learn) && !self.is_due(arrival.at.ms() + PATIENCE_MS) {
+            return None;
+        } else if is_decided {
+            let why = "a block with its number is final, and no validator gives that proof";
+            return Some(Err(in_doubt(why, parent).retry_in(1000)));
+        }
         let standing = self.standing(post)?;
         if standing.stage < Stage::Included && self.may_be_undone(post) {
-            let why = "an order could still replace its terms";
-            return self.is_due(arrival.at.ms() + HOLD_MS).then(|| Err(in_doubt(why, parent)));
+            let why = "it has new rules or limits, under which no block is included yet";
+            return self
+                .is_due(arrival.at.ms() + HOLD_MS.max(arrival.post.hold_ms))
+                .then(|| Err(in_doubt(why, parent)));
+        } else if standing.stage.is_end() {
+            return self.status_of(post).map(failed).map(Err);
         }
-        if standing.stage.is_end() {
-            let code = if standing.stage.is_dead() { Code::BlockFailed } else { Code::Dropped };
-            let block = self.status(standing.block).map(Box::new);
-            return Some(Err(Problem {
-                block,
-                ..code.because(format!("it is {}", standing.stage))
-            }));
-        }
-        self.agrees(standing.block, &arrival.post).map(|()| self.receipt(post, durable)).transpose()
+        let receipt = self.receipt(post, durable);
+        let receipt = if is_current { receipt } else { receipt.map(Receipt::at_least) };
+        self.agrees(standing.block, &arrival.post).map(|()| receipt).transpose()
     }
 
     /// A repeat's 200 says as much as the first, and its team may be about to throw the bundle away. So
@@ -77,9 +102,10 @@ impl Producer {
         }
         Some(
             match self.asks.want(Ask::Bundle(block.signed.bundle_key(), Some(arrival.ticket)))? {
-                Ok(_) => Ok(block.written),
+                // It may be a copy that is not synced yet.
+                Ok(_) => Ok(self.log.newest()),
                 Err(_) if block.signed.bundle == arrival.post.bundle.hash() => {
-                    Ok(self.write_bundle(&block.signed, &arrival.post.bundle))
+                    Ok(self.write_post(block.signed, &arrival.post.bundle))
                 }
                 Err(_) => Err("the disk has lost this body's first envelope"),
             },
@@ -88,7 +114,9 @@ impl Producer {
 
     /// No 200 may rest on terms that an order can take away.
     fn may_be_undone(&self, post: PostId) -> bool {
-        let Some(proven) = self.view.proven() else { return false };
+        let Some(proven) = self.view.proven() else {
+            return self.queue.get(post).is_some_and(|it| it.newest().signed.is_early);
+        };
         let Some(block) = self.path.block_of(post).and_then(|id| self.view.header(id)) else {
             return self.path.offers(post) && proven.chain.schedule.len() > 1;
         };

@@ -1,8 +1,9 @@
 //! How many posts are taken. One that waited long for its chain's rate would miss its minute.
 
-use crate::{Producer, terms, view::Proven};
+use super::reply::HOLD_MS;
+use crate::{Post, Producer, Purpose, terms, view::Proven};
 use lattice_http::{Code, Problem};
-use lattice_protocol::{CREDIT_MS, ChainInfo, queue};
+use lattice_protocol::{CREDIT_MS, ChainInfo, Header, queue};
 use lattice_relay::{most_weight_ms, weight_ms};
 
 /// About the time in which a new grant is heard of.
@@ -40,13 +41,9 @@ impl Producer {
     pub(super) fn has_room(&self, proven: &Proven, number: u64) -> Result<(), Problem> {
         let chain = &proven.chain;
         let (most, interval_ms) = (queue(chain.interval_ms), u64::from(chain.interval_ms));
-        let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));
-        let spent_ms = self.spent.until_ms.saturating_sub(self.now.ms());
-        let due_ms = waiting.map(|it| weight_ms(chain, it)).fold(spent_ms, u64::saturating_add);
-        let due_ms = due_ms.saturating_sub(chain.granted_ms);
         let why = if !terms::is_within_queue(chain, number) {
             format!("{most} blocks are waiting to be final")
-        } else if interval_ms < CREDIT_MS && due_ms > CREDIT_MS + burst_ms(chain) - interval_ms {
+        } else if interval_ms < CREDIT_MS && self.rate_wait_ms(chain) > CREDIT_MS {
             format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)
         } else {
             return Ok(());
@@ -54,5 +51,31 @@ impl Producer {
         // A chain that is being lent to has room again long before its next interval.
         let pause_ms = if chain.granted_ms > 0 { interval_ms.min(GRANT_MS) } else { interval_ms };
         Err(Code::Busy.because(why).retry_in(pause_ms))
+    }
+
+    /// How long a new block would wait for the chain's rate.
+    fn rate_wait_ms(&self, chain: &ChainInfo) -> u64 {
+        let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));
+        let spent_ms = self.spent.until_ms.saturating_sub(self.now.ms());
+        let due_ms = waiting.map(|it| weight_ms(chain, it)).fold(spent_ms, u64::saturating_add);
+        let due_ms = due_ms.saturating_sub(chain.granted_ms);
+        due_ms.saturating_add(chain.interval_ms.into()).saturating_sub(burst_ms(chain))
+    }
+
+    /// A block that could not be confirmed in time is better not signed: its team knows where it is.
+    pub(super) fn may_begin(
+        &self,
+        proven: &Proven,
+        post: &Post,
+        header: &Header,
+    ) -> Result<(), Problem> {
+        let (chain, is_new) = (&proven.chain, post.purpose == Purpose::Block && self.is_gateway);
+        let wait_ms = self.rate_wait_ms(chain).saturating_sub(HOLD_MS / 2);
+        if chain.is_firm(header) || wait_ms == 0 || !is_new || !self.path.above_a_gap().is_empty() {
+            return Ok(());
+        }
+        let why = "the first block under new rules or limits must wait for the queue before it; \
+                   until then, a post can name the present ones with `rules`";
+        Err(Code::Busy.because(why).retry_in(wait_ms.min(chain.interval_ms.into())))
     }
 }

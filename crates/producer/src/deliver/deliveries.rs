@@ -12,7 +12,6 @@ use crate::{
     record::{Bundle, PostId},
     view::Proven,
 };
-use lattice_http::wire::Stage;
 use lattice_protocol::{BlockId, SignedHeader, ValidatorIndex, window};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,10 +24,9 @@ pub(crate) struct Deliveries {
 }
 
 impl Deliveries {
-    /// The stage of a block that is not included, and whether it is stored.
-    pub fn stage(&self, number: u64, block: BlockId) -> (Stage, bool) {
-        let own = self.all.get(&number).filter(|it| it.block == block && it.candidate.is_some());
-        own.map_or((Stage::Received, false), |it| (Stage::Backed, it.is_stored))
+    /// Whether this block's certificate is known to be recent, and for this gateway's key.
+    pub fn is_stored(&self, number: u64, block: BlockId) -> bool {
+        self.all.get(&number).is_some_and(|it| it.block == block && it.is_stored)
     }
 
     /// What a backer last said against a block that is overdue.

@@ -14,6 +14,11 @@ pub const SLOW_RUNS: u32 = 2;
 /// Most of a backing group.
 pub const MOST_BACKERS: usize = 6;
 
+/// Refusals that follow from the chain's terms alone, so that only an order changes them. Nothing changes
+/// that of a block which has outlived its time or its letters' proofs.
+pub const BY_TERMS: [Code; 4] =
+    [Code::WrongRules, Code::UnknownProducer, Code::TooLarge, Code::WrongMail];
+
 /// A request to one validator about one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Call {
@@ -72,6 +77,8 @@ pub(crate) struct Delivery {
     pub(super) is_stored: bool,
     /// A backer has called it invalid or barred, or it has left the relay chain.
     pub(super) is_accused: bool,
+    /// A backer has said that the chain's terms do not allow it.
+    pub(super) is_refused: bool,
     /// It is stuck, so accusations are worth a question.
     pub(super) inquires: bool,
     too_slow: BTreeMap<ValidatorIndex, u32>,
@@ -90,6 +97,7 @@ impl Delivery {
             candidate: None,
             is_stored: false,
             is_accused: false,
+            is_refused: false,
             inquires: false,
             too_slow: BTreeMap::new(),
             last_refusal: None,
@@ -142,6 +150,7 @@ impl Delivery {
                     group.avoid(backer, config, now_ms);
                 }
                 self.is_accused |= accuses || code == Some(Code::Stale);
+                self.is_refused |= code.is_some_and(|it| BY_TERMS.contains(&it));
                 *self.too_slow.entry(backer).or_default() += u32::from(code == Some(Code::TooSlow));
                 let retry_after_ms = why.as_ref().and_then(|it| it.retry_after_ms);
                 self.last_refusal = why.or(self.last_refusal.take());

@@ -9,7 +9,6 @@ use crate::{
     view::Proven,
 };
 use lattice_http::Code;
-use lattice_protocol::Header;
 
 impl Producer {
     pub(super) fn diagnose(
@@ -27,8 +26,9 @@ impl Producer {
             delivery.is_stored = matches!(self.asks.want(Ask::Recent(tick)), Some(Ok(_)));
         }
         if self.queue.is_live(post)
-            && let Some(cause) =
-                self.by_ruling(delivery).or_else(|| self.by_runs(proven, delivery, bundle))
+            && let Some(cause) = (self.by_ruling(delivery))
+                .or_else(|| self.by_runs(proven, delivery, bundle))
+                .or_else(|| self.by_terms(delivery))
         {
             self.drop_post(post, cause);
         }
@@ -42,21 +42,28 @@ impl Producer {
         Some(Cause::Ruled(proof.ruling.kind))
     }
 
+    /// The chain's proof does not show all that the terms ask, such as the age of a block's mail.
+    fn by_terms(&mut self, delivery: &Delivery) -> Option<Cause> {
+        (delivery.is_refused && delivery.inquires).then_some(())?;
+        let Ok(Answer::Refusal(why)) = self.asks.want(Ask::Refusal(delivery.block))? else {
+            return None;
+        };
+        Some(Cause::Barred(why))
+    }
+
     /// A large network has `faulty` + 1 backers only in dozens of groups. So most of one group will do, if
     /// the block overruns its time here too.
     fn by_runs(&mut self, proven: &Proven, delivery: &Delivery, bundle: &Bundle) -> Option<Cause> {
-        let too_slow = |whom| Cause::Barred(format!("it is too slow for its backers: {whom}"));
+        let too_slow = |whom| Cause::Slow(format!("it is too slow for its backers: {whom}"));
         let slow_backers = delivery.slow_backers();
         if slow_backers > proven.validator_set.thresholds().faulty() {
             return Some(too_slow("more than a third of the validators have declined it".into()));
         }
         let is_suspect = slow_backers >= MOST_BACKERS;
         (delivery.is_accused || is_suspect).then_some(())?;
-        let Header { number, rules, parent_head, head, cpu_ms, parts, .. } = delivery.header.body;
-        let run =
-            Run { bundle: bundle.clone(), number, rules, parent_head, cpu_ms, parts, is_suspect };
-        match self.jobs.want(Job::Rules(run))? {
-            Ok(Output::Head(found)) if found != head => {
+        let header = &delivery.header.body;
+        match self.jobs.want(Job::Rules(Run::of(header, bundle.clone(), is_suspect)))? {
+            Ok(Output::Head(found)) if found != header.head => {
                 Some(Cause::Flaw(format!("wrong head: the chain's rules give {found}")))
             }
             Err(why) if why.code == Code::InvalidBlock => Some(Cause::Flaw(why.detail)),

@@ -15,6 +15,6 @@ mod tests;
 
 pub use config::Config;
 pub(crate) use deliveries::Deliveries;
-pub use delivery::{Call, MOST_BACKERS, Outcome, Request, SLOW_RUNS};
+pub use delivery::{BY_TERMS, Call, MOST_BACKERS, Outcome, Request, SLOW_RUNS};
 pub use group::Links;
 pub use savings::{Recent, Savings};

@@ -61,6 +61,10 @@ impl Queue {
         self.last_turn + 1
     }
 
+    pub fn skip_to(&mut self, turn: u64) {
+        self.last_turn = self.last_turn.max(turn.saturating_sub(1));
+    }
+
     pub fn add_block(&mut self, block: Block) {
         let header = &block.signed.header;
         let (post, parent) = (PostId::of(header), PostId::parent_of(header));
@@ -98,6 +102,15 @@ impl Queue {
     pub fn cause(&self, post: PostId) -> Option<&Cause> {
         let (turn, cause) = self.dropped.get(&post)?;
         (*turn >= self.open.get(&post)?.turn()).then_some(cause)
+    }
+
+    /// Whether it was last dropped for its time, in this turn or an earlier one.
+    pub fn was_slow(&self, post: PostId) -> bool {
+        matches!(self.dropped.get(&post), Some((_, Cause::Slow(_))))
+    }
+
+    pub fn has_no_trace(&self, post: PostId) -> bool {
+        self.get(post).is_none() && !self.dropped.contains_key(&post)
     }
 
     /// Whether it has neither ended nor been dropped.
@@ -168,11 +181,12 @@ impl Queue {
         self.open.range(all.clone()).map(|it| *it.0).chain(self.dropped.range(all).map(|it| *it.0))
     }
 
+    pub fn blocks_at(&self, number: u64) -> impl Iterator<Item = &Block> {
+        let all = PostId::first_at(number)..PostId::first_at(number.saturating_add(1));
+        self.open.range(all.clone()).chain(self.ended.range(all)).flat_map(|it| &it.1.blocks)
+    }
+
     pub fn has_number(&self, number: u64) -> bool {
-        let has = |all: &BTreeMap<PostId, Entry>| {
-            let mut later = all.range(PostId { number, line: Line::ZERO }..);
-            later.next().is_some_and(|(post, _)| post.number == number)
-        };
-        has(&self.open) || has(&self.ended)
+        self.blocks_at(number).next().is_some()
     }
 }

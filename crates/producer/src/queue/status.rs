@@ -2,7 +2,6 @@
 
 use crate::{
     Action, Producer,
-    event::Ask,
     log::Durable,
     record::{Cause, PostId},
     view::{End, Win},
@@ -18,6 +17,14 @@ impl Receipt {
     pub fn status(self) -> BlockStatus {
         self.0
     }
+
+    /// For a repeat that no look has confirmed.
+    pub(crate) fn at_least(Self(status): Self) -> Self {
+        let next = status.waiting_for.as_ref().map(|next| format!("; as last heard, for {next}"));
+        let why = "the validators to answer, so it may have come further";
+        let waiting_for = Some(format!("{why}{}", next.unwrap_or_default()));
+        Self(BlockStatus { at_least: true, waiting_for, ..status })
+    }
 }
 
 /// As much of a status as is cheap to work out and compare.
@@ -25,7 +32,6 @@ impl Receipt {
 pub(crate) struct Standing {
     pub block: BlockId,
     pub stage: Stage,
-    is_stored: bool,
 }
 
 impl Cause {
@@ -34,13 +40,13 @@ impl Cause {
             Self::Flaw(_) => Stage::Refused,
             Self::Ruled(RulingKind::Invalid) => Stage::Invalid,
             Self::Ruled(_) | Self::FailedAncestor => Stage::Orphaned,
-            Self::Barred(_) | Self::BarredAncestor => Stage::Dropped,
+            Self::Barred(_) | Self::Slow(_) | Self::BarredAncestor => Stage::Dropped,
         }
     }
 
     fn reason(&self) -> Option<String> {
         match self {
-            Self::Flaw(why) | Self::Barred(why) => Some(why.clone()),
+            Self::Flaw(why) | Self::Barred(why) | Self::Slow(why) => Some(why.clone()),
             Self::Ruled(RulingKind::Lapsed) => Some(lattice_http::wire::LAPSED.into()),
             Self::BarredAncestor => Some("an ancestor is dropped".into()),
             Self::Ruled(_) | Self::FailedAncestor => None,
@@ -67,7 +73,7 @@ impl Producer {
     /// chain, or on this disk.
     pub(crate) fn standing(&self, post: PostId) -> Option<Standing> {
         let entry = self.queue.get(post)?;
-        let plain = |block, stage| Standing { block, stage, is_stored: false };
+        let plain = |block, stage| Standing { block, stage };
         match (entry.end, self.path.included_as(post)) {
             (Some(End::Final(win)), _) => return Some(plain(win.block(), Stage::Final)),
             (None, Some(block)) => return Some(plain(block, Stage::Included)),
@@ -84,19 +90,19 @@ impl Producer {
             (Some(_), _) => plain(block, Stage::Expired),
             (None, Some(cause)) => plain(block, cause.stage()),
             (None, None) if self.path.is_stranded(post) => plain(block, Stage::Dropped),
-            (None, None) => {
-                let (stage, is_stored) = self.deliveries.stage(post.number, block);
-                Standing { block, stage, is_stored }
-            }
+            _ if self.deliveries.is_stored(post.number, block) => plain(block, Stage::Backed),
+            _ => plain(block, Stage::Received),
         })
     }
 
-    fn status_of(&self, post: PostId) -> Option<BlockStatus> {
-        let (entry, Standing { block, stage, is_stored }) =
-            (self.queue.get(post)?, self.standing(post)?);
+    pub(crate) fn status_of(&self, post: PostId) -> Option<BlockStatus> {
+        let (entry, Standing { block, stage }) = (self.queue.get(post)?, self.standing(post)?);
         let header = self.view.header(block)?;
-        let mut status =
-            if is_stored { BlockStatus::stored(header) } else { BlockStatus::new(header, stage) };
+        let mut status = if stage == Stage::Backed {
+            BlockStatus::stored(header)
+        } else {
+            BlockStatus::new(header, stage)
+        };
         match (entry.end, self.queue.cause(post)) {
             (Some(End::Lost(loss)), _) => {
                 (status.reason, status.lost_to) = (Some(loss.reason()), Some(loss.winner().id));
@@ -109,14 +115,14 @@ impl Producer {
             }
             (None, None) => status.waiting_for = self.obstacle(post).or(status.waiting_for),
         }
-        status.at_least = entry.end.is_none() && !self.view.is_fresh(self.now.ms());
         Some(status)
     }
 
     fn obstacle(&self, post: PostId) -> Option<String> {
-        let bundle = Ask::Bundle(self.queue.get(post)?.newest().signed.bundle_key(), None);
-        if self.asks.get(&bundle).is_some_and(Result::is_err) {
+        if self.lacks_bundle_of(post) {
             Some("its bundle, which this disk has lost, to be posted again".into())
+        } else if self.path.above_a_gap().contains(&post) {
+            Some("an ancestor, which this disk has lost, to be posted again".into())
         } else if self.view.proven().is_some() && !self.path.offers(post) {
             Some("the proof that tells whether it or a rival is final".into())
         } else {

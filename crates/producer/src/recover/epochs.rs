@@ -4,7 +4,6 @@
 //! epoch is waited for until it has retired. A closed one gets no more blocks, though. So a log that has had
 //! them all says so, and its gateway then waits only a little, for those of the chain's other gateways.
 
-use super::Held;
 use crate::{
     Producer,
     event::{Answer, Ask},
@@ -41,6 +40,10 @@ impl Survey {
         }
     }
 
+    pub fn is_listing(self, present: u32) -> bool {
+        matches!(self, Self::Listing { epoch, .. } if epoch == present)
+    }
+
     pub fn abandon(&mut self) {
         if matches!(self, Self::Listing { .. }) {
             *self = Self::Done;
@@ -56,7 +59,7 @@ impl Producer {
                 Survey::Unbegun => {
                     Survey::Listing { epoch: proven.epoch(), since_ms: self.now.ms() }
                 }
-                Survey::Listing { epoch, since_ms } => match self.list(epoch, since_ms) {
+                Survey::Listing { epoch, since_ms } => match self.list_epoch(epoch, since_ms) {
                     Some(true) => Survey::Listing { epoch: epoch - 1, since_ms: self.now.ms() },
                     Some(false) => Survey::Looking(self.now),
                     None => return,
@@ -69,19 +72,13 @@ impl Producer {
     }
 
     /// Gives whether the epoch before must be asked too, once this one is dealt with.
-    fn list(&mut self, epoch: u32, since_ms: u64) -> Option<bool> {
+    fn list_epoch(&mut self, epoch: u32, since_ms: u64) -> Option<bool> {
         match self.asks.want(Ask::Held(epoch)) {
             Some(Ok(Answer::Held { headers, is_oldest })) => {
-                for signed in
-                    headers.into_iter().filter(|it| !self.queue.is_live(PostId::of(&it.body)))
-                {
-                    let held =
-                        Held { epoch, id: signed.body.id(), key: signed.key, header: signed.body };
-                    self.recovery
-                        .held
-                        .entry(PostId::parent_of(&held.header))
-                        .or_default()
-                        .push_back(held);
+                for signed in headers {
+                    if !self.queue.is_live(PostId::of(&signed.body)) {
+                        self.note_held(epoch, signed, false);
+                    }
                 }
                 Some(!is_oldest && epoch > 1)
             }

@@ -10,18 +10,19 @@
 mod damage;
 mod epochs;
 mod lists;
+mod strays;
 mod take_up;
 
 pub use lists::{Lists, Page};
 
 use crate::{
     Producer,
-    record::{Key, PostId},
-    view::Proven,
+    record::{Cause, Key, PostId, Record},
+    view::{Moment, Proven},
 };
 use epochs::Survey;
 use lattice_http::{Code, Problem};
-use lattice_protocol::{BlockId, Header, PublicKey};
+use lattice_protocol::{BlockId, Header, PublicKey, Tip};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A block that a validator has listed.
@@ -31,6 +32,8 @@ struct Held {
     id: BlockId,
     header: Header,
     key: PublicKey,
+    /// No post waits for it.
+    is_stray: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +46,12 @@ pub(crate) struct Recovery {
     /// Records of blocks that could not be read, each with whether this run has noted that in the log.
     lacking: BTreeMap<Key, bool>,
     given_up: BTreeSet<Key>,
+    /// Bundles that could not be read when they were last tried.
+    unread: BTreeSet<Key>,
+    /// Listed blocks that were found invalid, by number. They get no ruling unless they are included.
+    flawed: BTreeSet<(u64, BlockId)>,
+    /// When a reader first met a stray, if the lists have not been read since.
+    suspected: Option<Moment>,
     forced: Option<u64>,
 }
 
@@ -54,10 +63,14 @@ fn waits_for(what: &str, number: u64) -> Problem {
     ))
 }
 
+fn given_up() -> Cause {
+    Cause::Barred("an operator has given its place to another block".into())
+}
+
 impl Producer {
     /// For a producer that has never run before, or that keeps no log. It asks for no lists.
     pub fn without_recovery(mut self) -> Self {
-        self.recovery.survey = Survey::Done;
+        (self.recovery.survey, self.is_gateway) = (Survey::Done, false);
         self
     }
 
@@ -69,12 +82,21 @@ impl Producer {
         self
     }
 
+    /// Its turns begin with this one at least. If later starts give greater ones, as by a clock, a backup's
+    /// drop does not undo a post that a new disk has taken since.
+    pub fn from_turn(mut self, turn: u64) -> Self {
+        self.queue.skip_to(turn);
+        self
+    }
+
     /// Call it once the path is traced.
     pub(crate) fn recover(&mut self, proven: &Proven) {
         let first = PostId::first_at(self.view.final_tip(proven).number);
         self.recovery.held = self.recovery.held.split_off(&first);
+        self.recovery.flawed = self.recovery.flawed.split_off(&(first.number, BlockId::ZERO));
         self.follow_damage(first.number);
         self.survey(proven);
+        self.seek_strays();
         while self.take_up_a_child(proven) {
             self.trace(proven);
         }
@@ -86,12 +108,21 @@ impl Producer {
     /// It waits for its number, so that the blocks below it are taken up as ever.
     fn heed_force(&mut self, proven: &Proven) {
         let (Some(number), Some(top)) = (self.recovery.forced, self.path.top) else { return };
-        if number == top.post.number + 1 {
+        let lacking = self.path.offered().map(|it| it.0).find(|post| self.lacks_bundle_of(*post));
+        if let Some(post) = lacking.filter(|post| post.number == number) {
+            self.recovery.forced = None;
+            self.drop_post(post, given_up());
+            return self.trace(proven);
+        } else if number == top.post.number + 1 {
             if self.may_soon_have_lists() {
                 return;
             }
             self.recovery.held.remove(&top.post);
             self.give_up_damaged(top.post);
+            while let Some(&post) = self.path.above_a_gap().first() {
+                self.drop_post(post, given_up());
+                self.trace(proven);
+            }
             self.recovery.survey.abandon();
         }
         // Else it would also count for whoever gets that number later.
@@ -105,18 +136,26 @@ impl Producer {
     pub(crate) fn may_extend(&self, proven: &Proven, post: Option<PostId>) -> Result<(), Problem> {
         let Some(top) = self.path.top.map(|top| top.post) else { return Ok(()) };
         let number = top.number + 1;
-        let held = Vec::from_iter(self.held_children(proven, top));
+        let held = Vec::from_iter(self.held_children(proven, top).filter(|it| !it.is_stray));
         let damaged = Vec::from_iter(self.damaged_children(top));
         let is_awaited = |post| {
             held.iter().any(|it| PostId::of(&it.header) == post)
                 || damaged.iter().any(|key| key.is_of(post))
         };
-        if post.is_some_and(is_awaited) {
+        if post.is_some_and(is_awaited) || post.is_some_and(|it| self.may_fill_the_gap(it)) {
             Ok(())
+        } else if let Some(why) = self.lacks() {
+            Err(why)
         } else if let Some(Held { id, .. }) = held.first() {
             Err(waits_for(
                 &format!("block {id}, which it lacks, to be rebuilt or posted again"),
                 number,
+            ))
+        } else if self.recovery.survey.is_listing(proven.epoch()) {
+            // A force would gain nothing, since no block is stored without that quorum.
+            Err(Code::NotSynced.because(
+                "the gateway waits for a quorum of validators with whole disks to list the blocks \
+                 that they hold; `lattice status` names those that do not answer",
             ))
         } else if let Some(what) = self.recovery.survey.waits_for() {
             Err(waits_for(&what, number))
@@ -132,5 +171,31 @@ impl Producer {
 
     fn has_recovered(&self, proven: &Proven) -> bool {
         self.may_extend(proven, None).is_ok()
+    }
+
+    /// Whether a post that it does not know cannot be stored either, as far as the start could tell.
+    pub fn has_surveyed(&self) -> bool {
+        self.recovery.survey == Survey::Done
+    }
+
+    pub(crate) fn give_up_from(&mut self, first: u64) {
+        let later =
+            Vec::from_iter(self.queue.open().map(|it| it.0).filter(|it| it.number >= first));
+        for post in later {
+            if self.queue.is_live(post) {
+                self.drop_post(post, given_up());
+            }
+        }
+        for key in Vec::from_iter(self.damaged().filter(|key| key.number() >= first)) {
+            self.write(Record::GivenUp(key));
+        }
+    }
+
+    pub(crate) fn note_flawed(&mut self, block: Tip) {
+        self.recovery.flawed.insert((block.number, block.id));
+    }
+
+    pub fn is_flawed(&self, number: u64, id: BlockId) -> bool {
+        self.recovery.flawed.contains(&(number, id))
     }
 }

@@ -18,8 +18,10 @@ const REBUILDS: usize = 16;
 
 enum Finding {
     Sound(Bundle),
-    /// Too few hold it, or it can never be final.
+    /// Too few hold it.
     Void,
+    /// It can never be final.
+    Flawed,
     UnderWay,
     /// Nobody can tell just now.
     Unknown,
@@ -51,14 +53,18 @@ impl Producer {
         // Those that are found void make room for more in the same pass.
         let mut tried = 0;
         for held in Vec::from_iter(self.held_children(proven, top).cloned()) {
+            let is_it = |it: &Held| (it.epoch, it.id) == (held.epoch, held.id);
             match self.examine(&held) {
                 Finding::Sound(bundle) => {
                     self.enqueue(proven, held, bundle);
                     return true;
                 }
-                Finding::Void => {
-                    self.strike(&held.header, |it| (it.epoch, it.id) == (held.epoch, held.id))
+                Finding::Flawed => {
+                    self.recovery.flawed.insert((held.header.number, held.id));
+                    self.strike(&held.header, is_it);
                 }
+                Finding::Void => self.strike(&held.header, is_it),
+                Finding::Unknown if held.is_stray => self.strike(&held.header, is_it),
                 Finding::UnderWay => tried += 1,
                 Finding::Unknown => {
                     self.put_last(&held);
@@ -75,41 +81,31 @@ impl Producer {
     fn examine(&mut self, Held { epoch, id, header, .. }: &Held) -> Finding {
         let bundle = match self.asks.want(Ask::Stored(*epoch, *id)) {
             Some(Ok(Answer::Bundle(bundle))) => bundle,
+            Some(Err(why)) if [Code::InvalidBlock, Code::BlockFailed].contains(&why.code) => {
+                return Finding::Flawed;
+            }
             Some(Err(why)) if !why.code.is_passing() => return Finding::Void,
             Some(_) => return Finding::Unknown,
             None => return Finding::UnderWay,
         };
         let body = header.mail.as_ref().map_or(bundle.hash(), |mail| mail.body);
         if header.line != header.parent_line.then_hash(body) {
-            return Finding::Void;
+            return Finding::Flawed;
         }
-        let Header { number, rules, parent_head, head, cpu_ms, parts, .. } = *header;
-        let run = Run {
-            bundle: bundle.clone(),
-            number,
-            rules,
-            parent_head,
-            cpu_ms,
-            parts,
-            is_suspect: false,
-        };
-        match self.jobs.want(Job::Rules(run)) {
-            Some(Ok(Output::Head(found))) if found == head => Finding::Sound(bundle),
+        match self.jobs.want(Job::Rules(Run::of(header, bundle.clone(), false))) {
+            Some(Ok(Output::Head(found))) if found == header.head => Finding::Sound(bundle),
             // Its backers may have been faster than this machine. If not, its delivery will drop it.
             Some(Err(why)) if why.code == Code::TooSlow => Finding::Sound(bundle),
             Some(Err(why)) if why.code.is_passing() => Finding::Unknown,
-            Some(_) => Finding::Void,
+            Some(_) => Finding::Flawed,
             None => Finding::UnderWay,
         }
     }
 
     fn enqueue(&mut self, proven: &Proven, Held { epoch, header, .. }: Held, bundle: Bundle) {
         let wishes = Wishes { cpu_ms: header.cpu_ms, parts: header.parts, ..Wishes::default() };
-        let (turn, module) = (self.queue.next_turn(), proven.chain.rules_of(&header).module);
-        self.write_post(
-            Signed { turn, epoch, header, bundle: bundle.hash(), module, wishes },
-            &bundle,
-        );
+        let signed = Signed { epoch, ..self.new_turn(proven, header, &bundle, wishes) };
+        self.write_post(signed, &bundle);
     }
 
     /// A post is taken up once in a run, so one that is dropped frees its parent.

@@ -33,6 +33,9 @@ pub(crate) struct Looks {
     failed: Option<(Moment, Problem)>,
     rests_until_ms: u64,
     wanted: Option<Moment>,
+    insisted: Option<Moment>,
+    /// The latest, and the time of the first that is not settled.
+    doubt: Option<(Moment, u64)>,
 }
 
 impl Looks {
@@ -40,9 +43,15 @@ impl Looks {
         self.newest >= Some(moment)
     }
 
-    /// Whether one began at most so long before `moment`.
-    pub fn has_any_within(&self, ms: u64, moment: Moment) -> bool {
-        self.newest.is_some_and(|began| began.ms + ms >= moment.ms)
+    /// There is a sign of news that polls have missed. No post may waive its look until there is one.
+    pub fn doubt(&mut self, now: Moment, since_ms: u64) {
+        self.insist(now);
+        self.doubt = Some((now, self.doubt_since_ms().map_or(since_ms, |it| it.min(since_ms))));
+    }
+
+    /// Since when it has been in doubt, if it is.
+    pub fn doubt_since_ms(&self) -> Option<u64> {
+        self.doubt.filter(|(latest, _)| !self.has_any_since(*latest)).map(|it| it.1)
     }
 
     /// Why the newest that began since `moment` has failed, if one has.
@@ -52,6 +61,11 @@ impl Looks {
 
     pub fn want_since(&mut self, moment: Moment) {
         self.wanted = self.wanted.max(Some(moment));
+    }
+
+    /// The same, until a look has succeeded.
+    pub fn insist(&mut self, now: Moment) {
+        self.insisted = Some(now);
     }
 
     pub fn answer(&mut self, began: Moment, outcome: Result<(), Problem>, now_ms: u64) {
@@ -67,7 +81,7 @@ impl Looks {
     /// Ends a pass. Gives the look that is to begin now, and when the next is due.
     pub fn sweep(&mut self, now: Moment) -> (Option<Moment>, u64) {
         let covered = self.newest.max(self.open.last().copied());
-        if self.wanted.take() <= covered || self.open.len() >= MOST_OPEN {
+        if self.wanted.take().max(self.insisted) <= covered || self.open.len() >= MOST_OPEN {
             (None, u64::MAX)
         } else if now.ms < self.rests_until_ms {
             (None, self.rests_until_ms)

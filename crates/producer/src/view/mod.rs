@@ -39,6 +39,8 @@ pub(crate) struct View {
     proven: Option<Arc<Proven>>,
     /// When its height last rose, or a look confirmed it.
     heard_ms: u64,
+    /// When its height last rose.
+    pub rose_ms: u64,
     finals: BTreeMap<u64, Finality>,
     /// Final numbers whose proofs nobody has any more.
     expired: BTreeSet<u64>,
@@ -54,26 +56,32 @@ impl View {
     pub fn hear(&mut self, new: Proven, is_current: bool, now_ms: u64) {
         let is_later = self.proven.as_ref().is_none_or(|old| old.age() < new.age());
         if is_later {
-            self.proven = Some(Arc::new(new));
+            (self.proven, self.rose_ms) = (Some(Arc::new(new)), now_ms);
         }
         if is_later || is_current {
             self.heard_ms = now_ms;
         }
     }
 
-    /// Whether the relay chain has lately been seen to move.
+    /// Whether little can be missing from it.
     pub fn is_fresh(&self, now_ms: u64) -> bool {
-        self.proven.as_ref().is_some_and(|proven| {
-            // A poll that is held to its end, another that fails, and two leaders who do.
-            let params = proven.validator_set.params();
-            let patience_ms = 6000 + 2 * u64::from(params.block_time_ms + params.leader_timeout_ms);
-            now_ms < self.heard_ms + patience_ms
-        })
+        now_ms < self.heard_ms + self.patience_ms() && self.proven.is_some()
+    }
+
+    /// Whether the relay chain has lately been seen to move.
+    pub fn is_moving(&self, now_ms: u64) -> bool {
+        now_ms < self.rose_ms + self.patience_ms() && self.proven.is_some()
+    }
+
+    /// A poll that is held to its end, another that fails, and two leaders who do.
+    fn patience_ms(&self) -> u64 {
+        let params = self.proven.as_ref().map(|it| it.validator_set.params());
+        params.map_or(0, |it| 6000 + 2 * u64::from(it.block_time_ms + it.leader_timeout_ms))
     }
 
     /// The newest block that is known to be final. A block's proof may be ahead of the chain's.
     pub fn final_tip(&self, proven: &Proven) -> Tip {
-        let by_proof = self.finals.values().next_back().map(Finality::tip);
+        let by_proof = self.newest_finality().map(Finality::tip);
         let by_chain = proven.chain.finalized;
         by_proof.filter(|tip| tip.number > by_chain.number).unwrap_or(by_chain)
     }
@@ -92,6 +100,10 @@ impl View {
 
     pub fn add_expired(&mut self, number: u64) {
         self.expired.insert(number);
+    }
+
+    pub fn newest_finality(&self) -> Option<&Finality> {
+        self.finals.values().next_back()
     }
 
     pub fn finality(&self, number: u64) -> Option<&Finality> {

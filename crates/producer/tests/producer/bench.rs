@@ -203,7 +203,7 @@ impl Bench {
                     self.calls.push(call);
                 }
                 Action::Call(call, Request::Withdraw) => self.withdrawn.push(call),
-                Action::Call(..) | Action::Tell(_) | Action::Mail(_) => {}
+                Action::Call(..) | Action::Placed(..) | Action::Tell(_) | Action::Mail(_) => {}
             }
         }
     }
@@ -252,6 +252,8 @@ impl Bench {
                     is_oldest: epoch == self.first_epoch,
                 })
             }
+            Ask::HeldSince(_) => self.answer(Ask::Held(self.net.validator_set.epoch())),
+            Ask::Refusal(_) => Err(not_now()),
             Ask::Stored(_, id) => {
                 let bundle = self.stored.get(&id).cloned().unwrap_or(Err(Code::NoRecord));
                 bundle.map(Answer::Bundle).map_err(|it| it.because("no"))
@@ -267,6 +269,7 @@ pub fn head(rules: Digest, parent: Head, bundle: &Bundle) -> Head {
 fn output(job: Job) -> Result<Output, Problem> {
     match job {
         Job::Encode { bundle, .. } => Ok(Output::ChunkRoot(bundle.hash())),
+        Job::Stage(_) | Job::Vet { .. } => Ok(Output::Done),
         Job::Rules(run) if run.bundle.bytes() == INVALID => Err(Code::InvalidBlock.because("no")),
         Job::Rules(run) => Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle))),
     }

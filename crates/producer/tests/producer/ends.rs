@@ -114,3 +114,27 @@ fn a_dropped_post_frees_its_parent_also_after_a_restart_and_still_ends() {
     assert_eq!(bench.status(&lighter).lost_to, Some(first.id()));
     assert_eq!(bench.ask(post("b", Some(first.id()))).unwrap().stage, Stage::Received);
 }
+
+/// Bug 209. A backup that is copied over the folder brings its records back, and removes none.
+#[test]
+fn a_backup_neither_drops_a_later_post_nor_revives_a_dropped_one() {
+    for bodies in [["a", "b"], ["lighter", "c"]] {
+        let mut bench = Bench::new();
+        let old = bench.queue(["a", "b"]);
+        let mut backups = bench.disk.clone();
+        let producers = std::mem::take(&mut bench.chain.producers);
+        bench.run(100);
+        backups.extend(bench.disk.clone());
+        bench.chain.producers = producers;
+        bench.run(100);
+        let new = bench.queue(bodies);
+        bench.finalize(&new[0]);
+        bench.run(100);
+        bench.disk.extend(backups);
+        bench.handed_in.clear();
+        bench.restart();
+        bench.run(100);
+        assert_eq!(bench.status(&new[1]).stage, Stage::Received);
+        assert_eq!(bench.handed_in.contains(&old[1].id()), old == new);
+    }
+}

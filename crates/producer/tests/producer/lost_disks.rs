@@ -37,8 +37,11 @@ fn first_block(bench: &Bench, body: &str) -> Header {
 
 fn assert_waits(bench: &mut Bench, parent: Option<BlockId>, what: &str) {
     let why = bench.ask(post("new", parent)).unwrap_err();
-    assert!(why.code == Code::NotSynced && why.detail.contains(what), "{why}");
-    assert_eq!(bench.core.readiness(bench.now_ms).unwrap_err().detail, why.detail);
+    // Until the lists have come, a post that names its parent may repeat a stored block.
+    let is_sure = parent.is_none() || bench.core.has_surveyed();
+    let code = if is_sure { Code::NotSynced } else { Code::Internal };
+    assert!(why.code == code && why.detail.contains(what), "{why}");
+    assert!(why.detail.starts_with(&bench.core.readiness(bench.now_ms).unwrap_err().detail));
 }
 
 /// The log, with this block's record damaged.
@@ -85,7 +88,7 @@ fn nothing_new_is_signed_before_a_quorum_has_listed() {
     bench.held.insert(1, Err(Code::Unavailable));
     wipe(&mut bench);
     bench.run(60_000);
-    assert_waits(&mut bench, ORIGIN, "--force-block 1");
+    assert_waits(&mut bench, ORIGIN, "a quorum of validators");
     bench.restart_forcing(Vec::new(), Some(1));
     bench.run(10_100);
     assert_eq!(bench.ask(post("new", ORIGIN)).unwrap().number, 1);

@@ -2,21 +2,37 @@
 
 use crate::bench::{Bench, INVALID, head, post};
 use lattice_http::{Code, wire::Stage};
-use lattice_producer::{Post, Wishes};
+use lattice_producer::{Event, Post, Wishes};
 use lattice_protocol::{BlockId, Digest, RulesInfo, Terms, queue};
 
 /// Bug 1790. The clock is the bench's own.
 #[test]
-fn a_chain_of_100_ms_that_awaits_each_answer_keeps_up_100_ms_from_the_validators() {
-    let mut bench = Bench::new();
-    bench.round_trip_ms = 110;
-    bench.set_interval(100);
-    let (began_ms, mut parent) = (bench.now_ms, BlockId::ZERO);
-    for turn in 0..100 {
-        bench.run((began_ms + 100 * turn).saturating_sub(bench.now_ms));
-        parent = bench.ask(post(&turn.to_string(), Some(parent))).unwrap().id;
+fn a_chain_of_100_ms_that_awaits_each_answer_keeps_up_unless_a_look_takes_longer() {
+    for (round_trip_ms, is_current) in [(80, true), (110, false)] {
+        let mut bench = Bench::new();
+        bench.round_trip_ms = round_trip_ms;
+        bench.set_interval(100);
+        let (began_ms, mut parent) = (bench.now_ms, BlockId::ZERO);
+        for turn in 0..100 {
+            bench.run((began_ms + 100 * turn).saturating_sub(bench.now_ms));
+            let next = Post { is_current, ..post(&turn.to_string(), Some(parent)) };
+            parent = bench.ask(next).unwrap().id;
+        }
+        assert!(bench.now_ms < began_ms + 100 * 100, "it is {} ms in", bench.now_ms - began_ms);
     }
-    assert!(bench.now_ms < began_ms + 100 * 100, "it is {} ms in", bench.now_ms - began_ms);
+}
+
+#[test]
+fn a_look_goes_on_beside_the_upload() {
+    let mut bench = Bench::new();
+    bench.queue(["a"]);
+    bench.round_trip_ms = 100;
+    bench.handle(Event::Knock);
+    let began = Some(bench.core.moment());
+    bench.run(100);
+    let uploaded_ms = bench.now_ms;
+    bench.ask(Post { began, ..post("b", None) }).unwrap();
+    assert!(bench.now_ms < uploaded_ms + 30);
 }
 
 /// Bug 1020.
@@ -27,7 +43,6 @@ fn an_old_look_takes_no_post_behind_a_queued_block() {
     bench.is_cut_off = true;
     let rival = bench.foreign(first.tip(), "theirs");
     [&first, &rival].into_iter().for_each(|it| bench.finalize(it));
-    bench.run(300);
     let ticket = bench.send(post("b", Some(first.id())));
     bench.run(100);
     bench.is_cut_off = false;
@@ -35,7 +50,7 @@ fn an_old_look_takes_no_post_behind_a_queued_block() {
 }
 
 #[test]
-fn only_a_block_that_is_on_its_way_from_here_lets_its_child_go_by_an_earlier_look() {
+fn an_old_look_takes_no_post_behind_an_included_block() {
     let mut bench = Bench::new();
     let [first] = bench.queue(["a"]);
     bench.include(&first);
@@ -66,7 +81,7 @@ fn in_an_outage_only_a_repeat_is_answered() {
     assert_eq!((repeat.id, repeat.at_least), (first.id(), true));
     for body in ["b", INVALID] {
         let post = Post { is_current: false, ..post(body, Some(first.id())) };
-        assert_eq!(bench.ask(post).unwrap_err().code, Code::Unavailable);
+        assert_eq!(bench.ask(post).unwrap_err().code, Code::Internal, "it may be a repeat");
     }
     assert!(bench.core.readiness(bench.now_ms).is_err() && bench.handed_in.is_empty());
 }

@@ -19,9 +19,6 @@ use std::{
     sync::Arc,
 };
 
-/// A post may miss what became final so shortly before it. `docs/gateway.md` says when.
-const LOOK_AHEAD_MS: u64 = 250;
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Story {
     number: u64,
@@ -118,7 +115,7 @@ impl Posts {
         // A repeat of a queued block is answered from the disk alone.
         let must_look = self.seen.insert((gateway, body)) && post.is_current;
         let taken = story.and_then(|it| self.finals.get(it.number as usize - 1));
-        let must_see = taken.filter(|it| must_look && it.1 + LOOK_AHEAD_MS < now_ms).map(|it| it.0);
+        let must_see = taken.filter(|it| must_look && it.1 < now_ms).map(|it| it.0);
         Sent {
             gateway,
             body,

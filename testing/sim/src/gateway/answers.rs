@@ -85,6 +85,11 @@ impl Edge {
             }
             Ask::Recent(_) => Ok(Answer::Recent),
             Ask::Held(epoch) => self.held(epoch, &self.look(&home)?.chain).await,
+            Ask::HeldSince(_) => {
+                self.held(home.site.validator_set.epoch(), &self.look(&home)?.chain).await
+            }
+            // No simulated block has mail that ages, and the chain's proof shows all other terms.
+            Ask::Refusal(_) => Err(silence()),
             Ask::Stored(epoch, id) => self.stored(epoch, id).await,
             Ask::Bundle(..) => Err(Code::NoRoute.because("validators do not have this log")),
         }

@@ -37,6 +37,7 @@ pub(super) const GRAIN: Duration = Duration::from_millis(100);
 const LONGEST_SLEEP_MS: u64 = 60_000;
 
 /// A team's request.
+#[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub(super) enum Visit {
     Post(Post, oneshot::Sender<Result<BlockStatus, Problem>>),
     Status(BlockId, oneshot::Sender<Option<BlockStatus>>),
@@ -80,7 +81,11 @@ pub(super) async fn run(
     let senders = station.mailroom.as_ref().map(|it| it.senders.lock().clone()).unwrap_or_default();
     let (chain, seed) = (producer.chain.name.clone(), producer.rng.lock().random());
     let core = Core::with_senders(chain, key, senders, seed, records);
-    let core = if station.disk.is_some() { core.forcing(force) } else { core.without_recovery() };
+    let core = if station.disk.is_some() {
+        core.forcing(force).from_turn(1000 * now_ms(&context))
+    } else {
+        core.without_recovery()
+    };
     let ((events, mut news), (writes, work)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (homes, began_ms) = (vec![producer].into(), now_ms(&context));
@@ -163,6 +168,7 @@ impl<'a> Loop<'a> {
                 let visitor = self.replies.remove(&ticket).expect("a post gets one reply");
                 _ = visitor.send(reply.map(|receipt| receipt.status()));
             }
+            Action::Placed(..) => unreachable!("simulated teams make no trials"),
             Action::Tell(status) => edge.station.watch.told(&status),
             Action::Append(batch) => {
                 edge.show_blocks(&batch);
@@ -276,6 +282,7 @@ impl Edge {
                 let time = cpu::coding(cpu::ENCODE_NS, bundle.bytes().len());
                 (Ok(Output::ChunkRoot(bodies.root(bundle, *validators))), time)
             }
+            Job::Stage(_) | Job::Vet { .. } => return Ok(Output::Done),
             Job::Rules(run) => {
                 let schedule = home
                     .site

@@ -168,10 +168,14 @@ impl<'a> Team<'a> {
             self.site.json(&format!("{}/v1/chains/busy", self.url))["included"]["number"],
             last
         );
-        assert!(
-            self.site.tree(&format!("{data}/epoch-3/dead")).is_empty(),
-            "it has buried a final block"
-        );
+        self.count(|_, id| {
+            let (code, status) = self.site.answer(&format!("{}/v1/blocks/{id}", self.url));
+            assert!(
+                code == 410 || status.contains(r#""stage":"final""#),
+                "it has buried: {status}"
+            );
+            true
+        });
 
         // Nor does one that has lost its disk take the old ids of stored blocks for losers.
         self.start(FIRST, "empty");

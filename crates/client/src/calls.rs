@@ -1,0 +1,113 @@
+//! What an edge of the [producer's core](lattice_producer) needs for its deliveries and runs.
+
+use crate::{Client, Code, Error, RunError, Runner, Work, wire::ChainInfo};
+use lattice_http::pass::{Pass, SignedPass};
+use lattice_mail::Opened;
+use lattice_producer::{
+    Run,
+    deliver::{BY_TERMS, Call, Links, Outcome, Request},
+};
+use lattice_protocol::{
+    ChainName, Head, RunTime, SignedHeader, SigningKey, TimedRules, ValidatorIndex,
+};
+use std::time::Instant;
+
+impl Client {
+    /// The chain's backers and their spares. Connections to the first of them are kept warm from then on.
+    pub async fn backers(&self, chain: &ChainName) -> Result<[Vec<ValidatorIndex>; 2], Error> {
+        self.refresh_group(chain).await?;
+        Ok(self.lists(chain))
+    }
+
+    pub fn links(&self, chain: &ChainName) -> Links {
+        let mut warm = self.members(chain);
+        self.with_warm(chain, |all| warm.retain(|&one| all.is_ready(one)));
+        Links { round_trip_ms: self.round_trip().as_millis() as u64, warm, ..Links::default() }
+    }
+
+    /// Carries out a request of the core's, and calls `heard` at each sign of life. An error is that of a
+    /// hand-in, or of a question for room.
+    pub async fn call(
+        &self,
+        key: &SigningKey,
+        Call { block, to, .. }: Call,
+        request: Request,
+        heard: impl Fn(),
+    ) -> Result<Option<Outcome>, Error> {
+        let pass = || Some(SignedPass::new(self.validator_set(), key, Pass { block, backer: to }));
+        Ok(match request {
+            Request::HandIn { header, bundle, team } => {
+                self.keep_warm(&header.body.chain, bundle.len());
+                let began = Instant::now();
+                let saved = self.hand_in_watched(to, &header, pass(), &team, bundle, heard).await;
+                let candidate = saved.inspect_err(|error| {
+                    if error.code().is_none() {
+                        self.0.peers.lock().avoid(to);
+                    }
+                })?;
+                self.note_saved(&candidate, began.elapsed());
+                Some(Outcome::Saved(candidate))
+            }
+            Request::Room(header) => {
+                self.ask_for_room(to, &header, pass()).await.map(|()| Some(Outcome::Room(None)))?
+            }
+            Request::Offer(candidate) => {
+                let refusal = self.post(to, "/v1/candidates", &candidate).await.err();
+                refusal.and_then(|it| it.code()).map(Outcome::Spurned)
+            }
+            Request::Withdraw => None,
+        })
+    }
+
+    /// Why a third and one refuse this block by these very `terms`, if they do.
+    pub async fn refusal_by(&self, terms: &ChainInfo, header: &SignedHeader) -> Option<String> {
+        let refusal = |client: Self, count| async move {
+            // An honest validator that lags truly refuses a block of newer terms.
+            let ask = async |at| match client.admission(at, header).await {
+                Err(Error::Problem(it)) if it.chain_updates != Some(terms.chain_updates()) => {
+                    Err(Code::NotSynced.because("it has other terms").into())
+                }
+                answer => answer,
+            };
+            let refusal = client.agreed(count, &ask).await.err()?;
+            BY_TERMS.contains(&refusal.code()?).then(|| refusal.to_string())
+        };
+        // A few are asked first, so that two lying backers cannot make us ask hundreds.
+        refusal(self.polling(), self.witnesses()).await?;
+        refusal(self.clone(), self.certain()).await
+    }
+
+    /// Whether the proxies of these backers leave no two who could save the block. It takes the refusals
+    /// of a third and one too.
+    pub async fn is_turned_away(
+        &self,
+        (header, bundle): (&SignedHeader, &bytes::Bytes),
+        walled_off: &[ValidatorIndex],
+    ) -> bool {
+        let group = self.members(&header.body.chain);
+        group.iter().filter(|one| !walled_off.contains(one)).count() < 2
+            && (walled_off.len() >= self.certain() || self.is_walled_off(header, bundle).await)
+    }
+}
+
+impl Runner {
+    /// Blocks for as long as the rules run, and holds the block to its time. It verifies no letter.
+    pub fn run_job(&self, timed: &TimedRules, run: &Run) -> Result<Head, RunError> {
+        let (TimedRules { rules, cpu_ms: allowed_ms }, bundle) = (timed, run.bundle.bytes());
+        let opened = run.has_mail.then(|| Opened::new(bundle)).transpose()?;
+        let once = || match &opened {
+            Some(opened) => self.run_with_mail(rules, run.parent_head, opened),
+            None => self.run_plain(rules, run.parent_head, bundle.clone(), run.parts),
+        };
+        let work = Work { cpu_ms: run.cpu_ms, parts: run.parts };
+        if !run.is_suspect {
+            return Ok(Self::within(rules, (work, *allowed_ms), bundle.len(), once)?.head);
+        }
+        // Backers allow half as much again, but this machine may be faster than theirs.
+        let declared_ms = work.cpu_ms.unwrap_or(u32::MAX).min(*allowed_ms);
+        let time = RunTime::new(declared_ms, bundle.len() as u32, work.parts);
+        let (ran, took_ms) = Self::measure(rules, time, time.ms, once)?;
+        let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms: *allowed_ms };
+        (took_ms <= time.ms).then_some(ran.head).ok_or(too_slow)
+    }
+}

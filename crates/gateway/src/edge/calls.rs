@@ -1,0 +1,170 @@
+//! The core's requests to backers, and what is said of a block that gets nowhere.
+
+use crate::{Gateway, State};
+use lattice_client::Error;
+use lattice_http::{Code, wire::Stage};
+use lattice_producer::{
+    Event,
+    deliver::{Call, Outcome, Request},
+};
+use lattice_protocol::{BlockId, ValidatorIndex};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinSet,
+};
+
+/// Until then a block's failures are not worth a word.
+const OVERDUE: Duration = Duration::from_secs(4);
+
+/// Why the lowest block that is not stored has failed. Backers may lie, so it ends nothing.
+pub(crate) struct Obstacle {
+    number: u64,
+    block: BlockId,
+    since: Instant,
+    warned: Instant,
+    /// Each backer's last failure.
+    failures: BTreeMap<ValidatorIndex, Error>,
+    /// Proxies keep it from its backers, which only people can change.
+    wall: Option<String>,
+}
+
+/// Its receivers wake only when another try has met a wall.
+pub(crate) type Obstacles = watch::Sender<Option<Obstacle>>;
+
+impl Obstacle {
+    fn holds(&self, state: &State) -> bool {
+        state.is_before(self.block, Stage::Backed)
+    }
+
+    fn words(&self) -> Option<String> {
+        let all = Vec::from_iter(self.failures.values().map(Error::to_string));
+        let voices = |why: &&String| all.iter().filter(|other| other == why).count();
+        let why = all.iter().max_by_key(voices).filter(|_| self.since.elapsed() >= OVERDUE);
+        let by_most =
+            why.map(|why| format!("{} of its backers last failed so: {why}", voices(&why)));
+        self.wall.clone().or(by_most)
+    }
+}
+
+impl Gateway {
+    /// Dropping a hand-in's sender withdraws it.
+    pub(super) fn call(
+        self: Arc<Self>,
+        call: Call,
+        request: Request,
+        hand_ins: &mut BTreeMap<Call, oneshot::Sender<()>>,
+        tasks: &mut JoinSet<()>,
+    ) {
+        let (open, withdrawn) = oneshot::channel();
+        hand_ins.retain(|_, open| !open.is_closed());
+        match &request {
+            Request::Withdraw => drop(hand_ins.remove(&call)),
+            Request::HandIn { .. } => {
+                hand_ins.insert(call, open);
+                tasks.spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = self.carry(call, request) => {}
+                        _ = withdrawn => self.tell(Event::Called(call, Outcome::Withdrawn)),
+                    }
+                });
+            }
+            _ => drop(tasks.spawn(async move { self.carry(call, request).await })),
+        }
+    }
+
+    async fn carry(&self, call: Call, request: Request) {
+        let (Call { block, to, .. }, is_for_room) = (call, matches!(request, Request::Room(_)));
+        let sent = match &request {
+            Request::HandIn { header, bundle, .. } => Some((header.clone(), bundle.clone())),
+            _ => None,
+        };
+        let heard = || self.tell(Event::Called(call, Outcome::Heard));
+        let answer = match call.epoch == self.client.validator_set().epoch() {
+            true => Box::pin(self.client.call(&self.key, call, request, heard)).await,
+            false => Err(Code::Moved.because("its epoch is over").into()),
+        };
+        let error = match answer {
+            Ok(outcome) => {
+                return outcome.into_iter().for_each(|it| self.tell(Event::Called(call, it)));
+            }
+            Err(error) => error,
+        };
+        tracing::debug!(target: "lattice::block", %block, backer = to, %error, "hand-in failed");
+        let refusal = error.code().map(|_| error.clone().into());
+        let is_told = !is_for_room || error.code() == Some(Code::Busy);
+        let walled_off = if is_told { self.note_failure(call, error) } else { Vec::new() };
+        let outcome = if is_for_room { Outcome::Room(refusal) } else { Outcome::Failed(refusal) };
+        self.tell(Event::Called(call, outcome));
+        if let Some((header, bundle)) = sent.filter(|_| walled_off.contains(&to))
+            && Box::pin(self.client.is_turned_away((&header, &bundle), &walled_off)).await
+        {
+            self.edge.obstacle.send_modify(|obstacle| {
+                if let Some(it) = obstacle.as_mut().filter(|it| it.block == block) {
+                    let (count, bytes, error) = (walled_off.len(), bundle.len(), &it.failures[&to]);
+                    it.wall =
+                        Some(format!("{count} backers turned its {bytes} bytes away with {error}"));
+                }
+            });
+        }
+    }
+
+    /// Gives the backers whose proxies have last refused this block.
+    fn note_failure(
+        &self,
+        Call { number, block, to, .. }: Call,
+        error: Error,
+    ) -> Vec<ValidatorIndex> {
+        let (state, mut walled_off) = (self.state.borrow(), Vec::new());
+        self.edge.obstacle.send_if_modified(|obstacle| {
+            obstacle.take_if(|it| it.block != block && (it.number >= number || !it.holds(&state)));
+            let (since, (failures, wall)) = (Instant::now(), Default::default());
+            let it = obstacle.get_or_insert(Obstacle {
+                number,
+                block,
+                since,
+                warned: since,
+                failures,
+                wall,
+            });
+            // Runs that fail use up the chain's burst, and the refusals for that must not hide their cause.
+            let is_cause =
+                |it: &Error| matches!(it.code(), Some(Code::TooSlow | Code::Unavailable));
+            if it.block != block
+                || error.code() == Some(Code::Busy) && it.failures.get(&to).is_some_and(is_cause)
+            {
+                return false;
+            }
+            it.wall.take_if(|_| !error.is_a_proxys_refusal());
+            it.failures.insert(to, error);
+            walled_off
+                .extend(it.failures.iter().filter(|it| it.1.is_a_proxys_refusal()).map(|it| it.0));
+            if it.warned.elapsed() >= OVERDUE && it.holds(&state) {
+                it.warned = since;
+                tracing::warn!(target: "lattice::block", %block, why = it.words(), "not saved yet");
+            }
+            false
+        });
+        walled_off
+    }
+
+    /// What keeps the block with this number, or an ancestor, from its backers.
+    pub(crate) fn obstacle_to(&self, state: &State, number: u64) -> Option<String> {
+        let obstacle = self.edge.obstacle.borrow();
+        let it = obstacle.as_ref().filter(|it| it.number <= number && it.holds(state))?;
+        Some(format!("block {} to reach its backers: {}", it.number, it.words()?))
+    }
+
+    /// Returns once another try has met a wall. Whoever waits for the block should hear of that.
+    pub(crate) async fn obstructed(&self, number: u64) {
+        let mut tries = self.edge.obstacle.subscribe();
+        while tries.changed().await.is_ok()
+            && self.obstacle_to(&self.state.borrow(), number).is_none()
+        {}
+    }
+}

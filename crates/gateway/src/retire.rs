@@ -1,0 +1,103 @@
+//! Taking the bundles of posts that have ended out of the queue. One that may be final goes only once the
+//! archive has it, and its letters are filed.
+
+use crate::{Gateway, State, folder::DiskError, log::Queued};
+use bytes::Bytes;
+use lattice_http::wire::{BlockStatus, Stage};
+use lattice_producer::{Key, PostId, Signed};
+use lattice_protocol::Header;
+use std::{convert::Infallible, sync::Arc};
+
+/// How its post has ended, if it has.
+fn end_of(state: &State, signed: &Signed) -> Option<BlockStatus> {
+    let (core, header) = (&state.core, &signed.header);
+    let is_forgotten = || header.number <= core.final_number() && core.stage(header.id()).is_none();
+    let end = core.end(PostId::of(header), signed.turn);
+    // A drop that a power cut undoes would leave its post without a bundle.
+    let is_lasting = |it: &BlockStatus| it.stage <= Stage::Expired || state.unsynced == 0;
+    match end {
+        None if is_forgotten() => Some(BlockStatus::new(header, Stage::Expired)),
+        end => end.filter(is_lasting),
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn keep_retiring(self: &Arc<Self>) -> Infallible {
+        let mut changes = self.state.subscribe();
+        loop {
+            changes.mark_unchanged();
+            for (key, Queued { signed, .. }) in self.log.queued() {
+                let end = signed.as_ref().and_then(|it| end_of(&self.state.borrow(), it));
+                match signed.zip(end) {
+                    Some((signed, end)) => self.retire(key, signed, end).await,
+                    None if self.is_past_mending(key) => self.remove_queued(key).await,
+                    None => {}
+                }
+            }
+            // Several ends come together, and each event would bring a pass over the whole queue.
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            _ = changes.changed().await;
+        }
+    }
+
+    fn is_past_mending(&self, key: Key) -> bool {
+        key.number() <= self.final_number() && self.log.is_damaged(key)
+    }
+
+    async fn retire(&self, key: Key, signed: Signed, end: BlockStatus) {
+        if !end.stage.is_dead() && (self.archive.is_some() || signed.header.mail.is_some()) {
+            let log = self.log.clone();
+            let read = self.insist((log, signed.bundle_key()), |_, (log, key)| {
+                match log.bundle(*key, false) {
+                    // The archive and the outbox then get it from the validators.
+                    Err(error) if error.is_a_loss() => Ok(None),
+                    bundle => bundle.map(Some),
+                }
+            });
+            if let Some(bundle) = read.await {
+                let mut headers = {
+                    let core = &self.state.borrow().core;
+                    let all = core.blocks_at(end.number).filter(|it| it.1.bundle == signed.bundle);
+                    Vec::from_iter(all.map(|it| it.1.header.clone()))
+                };
+                if headers.contains(&end.header) && end.stage == Stage::Final {
+                    headers = vec![end.header.clone()];
+                } else if headers.is_empty() {
+                    headers.push(signed.header);
+                }
+                self.preserve(headers, bundle.bytes(), &end).await;
+            }
+        }
+        self.remove_queued(key).await;
+    }
+
+    /// Keeps what a block that may be final leaves behind. Its `bundle` has had these `headers`.
+    pub(crate) async fn preserve(&self, headers: Vec<Header>, bundle: &Bytes, end: &BlockStatus) {
+        let proof = self.state.borrow().final_proof(&self.chain, end.number).cloned();
+        match (proof.filter(|it| headers.contains(&it.header)), headers.last()) {
+            (Some(proof), _) => self.keep_mail(&proof, bundle).await,
+            (None, Some(header)) => self.keep_unproven(header, bundle).await,
+            (None, None) => {}
+        }
+        if let Some(archive) = self.archive.clone() {
+            self.insist((archive, headers, bundle.clone()), |_, (archive, headers, bundle)| {
+                headers.iter().try_for_each(|header| archive.put_block(header, bundle))
+            })
+            .await;
+        }
+    }
+
+    async fn remove_queued(&self, key: Key) {
+        let remove = |_: &_, (log, key): &(Arc<crate::log::Log>, Key)| -> Result<(), DiskError> {
+            log.remove(*key)
+        };
+        self.insist((self.log.clone(), key), remove).await;
+        self.change(|_| ());
+    }
+
+    /// Whether every queued block up to this number has given up its messages.
+    pub(crate) fn has_filed(&self, last: u64) -> bool {
+        let first = self.log.first_queued().into_iter().chain(self.inheritance.first_queued());
+        first.min().is_none_or(|number| number > last)
+    }
+}

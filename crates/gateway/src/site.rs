@@ -1,0 +1,125 @@
+//! The reads that every server has, as a gateway answers them: from its archive, or in its newest epoch.
+
+use crate::Gateway;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use lattice_http::{
+    Problem,
+    server::{Caller, Hint, Reads},
+    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+};
+use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules};
+use std::{sync::Arc, time::Duration};
+
+/// `status`, for a caller that has `asked` about it under this id or an earlier one.
+pub(super) fn as_asked(status: BlockStatus, asked: BlockId) -> BlockStatus {
+    BlockStatus { replaces: Some(asked).filter(|asked| *asked != status.id), ..status }
+}
+
+/// The answers of whichever gateway is the newest. An earlier id stands for its twin's.
+pub(super) struct Newest(pub Arc<Gateway>);
+
+#[async_trait]
+impl Reads for Newest {
+    async fn block(
+        &self,
+        id: BlockId,
+        until: Stage,
+        wait: Duration,
+        hint: Hint,
+    ) -> Result<BlockStatus, Problem> {
+        let read = |it: Arc<Gateway>| async move {
+            let (id, as_final) = (it.present_id(id), |it| BlockStatus::new(&it, Stage::Final));
+            let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
+            let status = it.or_told(kept, it.block(id, until, wait, hint)).await?;
+            Ok::<_, Problem>(
+                it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
+            )
+        };
+        Ok(as_asked(self.0.across(read).await?, id))
+    }
+
+    async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
+        let read = |it: Arc<Gateway>| async move {
+            let id = it.id_for_bundle(id);
+            it.or_told(it.kept_bundle(id).await, it.bundle(id, caller)).await
+        };
+        self.0.across(read).await
+    }
+
+    async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
+        let read = |it: Arc<Gateway>| async move {
+            let id = it.present_id(id);
+            it.or_told(it.kept_proof(id).await, it.ruling(id, wait)).await
+        };
+        self.0.across(read).await
+    }
+
+    async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {
+        self.0.across(|it| async move { Reads::chain(&*it, name).await }).await
+    }
+
+    async fn rules(
+        &self,
+        name: &ChainName,
+        number: Option<u64>,
+        hash: Option<Digest>,
+    ) -> Result<TimedRules, Problem> {
+        self.0.across(|it| async move { Reads::rules(&*it, name, number, hash).await }).await
+    }
+
+    async fn final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        let read = |it: Arc<Gateway>| async move {
+            let kept = it.kept_proof_at(name, number).await;
+            it.or_told(kept, it.final_block(name, number, wait)).await
+        };
+        self.0.across(read).await
+    }
+
+    async fn arrived_tip(&self, proof: &Proof) -> Option<lattice_protocol::ArrivedTip> {
+        self.0.newest().questions.client.arrived_tip(proof).await
+    }
+
+    async fn poll_final_block(
+        &self,
+        name: &ChainName,
+        number: u64,
+        wait: Duration,
+    ) -> Result<Proof, Problem> {
+        let read = |it: Arc<Gateway>| async move {
+            let kept = it.kept_proof_at(name, number).await;
+            it.or_told(kept, it.poll_final_block(name, number, wait)).await
+        };
+        self.0.across(read).await
+    }
+
+    async fn kept_header(&self, name: &ChainName, number: u64) -> Result<Option<Header>, Problem> {
+        self.0.newest().kept_header_at(name, number).await
+    }
+
+    async fn schedule(&self, name: &ChainName) -> Result<Vec<RulesInfo>, Problem> {
+        self.0.newest().known_schedule(name).await
+    }
+
+    fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus> {
+        Reads::stages(&*self.0, name)
+    }
+
+    async fn status(&self) -> NodeStatus {
+        self.0.newest().status().await
+    }
+
+    fn readiness(&self) -> Result<(), Problem> {
+        self.0.newest().readiness()
+    }
+
+    fn metrics(&self) -> String {
+        self.0.newest().metrics()
+    }
+}

@@ -1,0 +1,172 @@
+//! What the edge may read between two events.
+
+use crate::{
+    Producer,
+    admit::{PATIENCE_MS, disk_fails, unheard},
+    record::{Key, PostId, Signed},
+    terms,
+    view::{Finality, Moment, Proven},
+};
+use lattice_http::{
+    Code, Problem,
+    wire::{BlockStatus, Stage},
+};
+use lattice_protocol::{BlockId, Header, Proof, Tip};
+
+/// A post in the queue.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    pub number: u64,
+    /// `None` if its record is damaged.
+    pub header: Option<Header>,
+    pub has_bundle: bool,
+}
+
+impl Producer {
+    /// That of the last event.
+    pub fn moment(&self) -> Moment {
+        self.now
+    }
+
+    /// Whether it has all that was final then.
+    pub fn has_looked_since(&self, moment: Moment) -> bool {
+        self.looks.has_any_since(moment)
+    }
+
+    /// Why the newest look since then has failed, if one has.
+    pub fn failure_since(&self, moment: Moment) -> Option<&Problem> {
+        self.looks.failure_since(moment)
+    }
+
+    /// The newest state of the chain that it has seen.
+    pub fn proven(&self) -> Option<&Proven> {
+        self.view.proven().map(|proven| &**proven)
+    }
+
+    /// Whether the relay chain has lately been seen to move.
+    pub fn is_moving(&self, now_ms: u64) -> bool {
+        self.view.is_moving(now_ms)
+    }
+
+    /// For how long no new relay height has come.
+    pub fn silence_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.view.rose_ms)
+    }
+
+    /// The newest block that is known to be final.
+    pub fn final_tip(&self) -> Option<Tip> {
+        let by_proof = || self.view.newest_finality().map(Finality::tip);
+        self.proven().map(|proven| self.view.final_tip(proven)).or_else(by_proof)
+    }
+
+    pub fn final_number(&self) -> u64 {
+        self.final_tip().map_or(0, |tip| tip.number)
+    }
+
+    pub fn final_proof(&self, number: u64) -> Option<&Proof> {
+        self.view.finality(number).map(Finality::proof)
+    }
+
+    /// It claims nothing about its block.
+    pub fn header(&self, id: BlockId) -> Option<&Header> {
+        self.view.header(id)
+    }
+
+    /// The block on which a post without a parent would go now.
+    pub fn top(&self) -> Option<Tip> {
+        self.path.top?.block.map(|it| it.tip)
+    }
+
+    /// The posts that have neither ended nor been dropped, lowest first.
+    pub fn list(&self) -> Vec<Listed> {
+        let live = self.queue.open().filter(|(post, _)| self.queue.is_live(*post));
+        let sound = live.map(|(post, entry)| Listed {
+            number: post.number,
+            header: Some(entry.newest().signed.header.clone()),
+            has_bundle: !self.lacks_bundle_of(post),
+        });
+        let damaged = |key: Key| Listed { number: key.number(), header: None, has_bundle: false };
+        let mut all = Vec::from_iter(sound.chain(self.damaged().map(damaged)));
+        all.sort_by_key(|it| it.number);
+        all
+    }
+
+    /// The blocks that were signed here with this number.
+    pub fn blocks_at(&self, number: u64) -> impl Iterator<Item = (BlockId, &Signed)> {
+        self.queue.blocks_at(number).map(|it| (it.id, &it.signed))
+    }
+
+    /// How far the post of this block has come. It is cheaper than its [status](Self::status).
+    pub fn stage(&self, id: BlockId) -> Option<Stage> {
+        Some(self.standing(PostId::of(self.view.header(id)?))?.stage)
+    }
+
+    /// The status of a post that has ended, or was dropped in this turn or a later one.
+    pub fn end(&self, post: PostId, turn: u64) -> Option<BlockStatus> {
+        let entry = self.queue.get(post)?;
+        let is_dropped = self.queue.cause(post).is_some() && entry.turn() >= turn;
+        (entry.end.is_some() || is_dropped).then(|| self.status_of(post))?
+    }
+
+    /// Whether this block has no child that the gateway could find.
+    pub fn is_childless(&self, id: BlockId, now_ms: u64) -> bool {
+        let post = self.view.header(id).map(PostId::of);
+        self.path
+            .top
+            .is_some_and(|top| Some(top.post) == post || self.top().is_some_and(|it| it.id == id))
+            && self.looks.doubt_since_ms().is_none()
+            && self.recovery(now_ms).is_ok()
+    }
+
+    /// Why the chain's terms let it sign nothing at all, if they do.
+    pub fn bar(&self) -> Option<Problem> {
+        terms::may_take(&self.proven()?.chain, self.key.public()).err()
+    }
+
+    /// Why every new post would be refused now, if it would. Neither a full queue nor a [bar](Self::bar)
+    /// counts.
+    pub fn readiness(&self, now_ms: u64) -> Result<(), Problem> {
+        if self.log.is_failing() {
+            return Err(disk_fails());
+        }
+        self.recovery(now_ms)?;
+        let is_lasting = |since_ms| since_ms + PATIENCE_MS <= now_ms;
+        self.looks
+            .doubt_since_ms()
+            .is_none_or(|it| !is_lasting(it))
+            .then_some(())
+            .ok_or_else(|| unheard(None))
+    }
+
+    fn recovery(&self, now_ms: u64) -> Result<(), Problem> {
+        let Some(proven) = self.proven() else {
+            // A denial that was kept would be false once the chain is registered.
+            let why = match self.looks.failure_since(Moment::default()) {
+                Some(why) if why.code == Code::UnknownChain => "found its chain so far".into(),
+                Some(why) => format!("learned its chain's tip yet: {why}"),
+                None => "learned its chain's tip yet".into(),
+            };
+            return Err(Code::NotSynced.because(format!("the gateway has not {why}")));
+        };
+        self.may_extend(proven, None).and(self.may_go_on(now_ms))
+    }
+
+    /// Why a gateway builds nothing on its path just now, if so.
+    pub(crate) fn may_go_on(&self, now_ms: u64) -> Result<(), Problem> {
+        // A start offers such a block again, since its disk may be old. It will most likely be dropped again.
+        let is_doomed = |(post, _): &(PostId, _)| {
+            self.queue.was_slow(*post)
+                && self.standing(*post).is_none_or(|it| it.stage < Stage::Backed)
+        };
+        if !self.is_gateway {
+            Ok(())
+        } else if let Some((PostId { number, .. }, _)) = self.path.offered().find(is_doomed) {
+            let why = format!("block {number} was too slow, and is offered once more");
+            Err(Code::Unavailable.because(why))
+        } else if !self.view.is_moving(now_ms) {
+            Err(Code::Unavailable.because("the network cannot finalize now").retry_in(2000))
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,41 @@
+# Tests that changed when the gateway began to run its core
+
+Nobody else has checked this list yet.
+
+## The answer has changed
+
+| test | why | what it demands now | why that is as strict |
+|---|---|---|---|
+| `the_children_of_a_twin_are_dropped_…`, and the case `twins_in_a_later_epoch` | The core signs such children again | They go on behind the twin, and become final with `replaces` | No body is lost or final twice |
+| `a_body_that_is_stored_on_its_parents_twin_is_not_refused`, and the cases `undecided_parent` and `posts_during_a_change` | They demanded 500 or 503, where the core knows the answer | 200, with the stored block, its bundle or `final` | The true answer in place of a doubt |
+| The repeat on a twin's old id, in `twins.rs` | The old id still has its child | That child with `at_least` in an outage, and 500 for another body | Neither is called untaken |
+| `a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip` | A repeat writes its lost file again, also in an outage | 200, and the file | A 200 still means a file |
+| `in_an_outage_only_a_repeat_is_answered` and `assert_waits`, of the core | The real gateway's tests demand 500 for a post that may repeat a stored block | 500 there, and 503 elsewhere | 503 was the stronger claim, and could be false |
+| `nothing_new_is_signed_before_a_quorum_has_listed` | No block is stored without that quorum, so the answer advises no force | It names the quorum | The wait and the force are as before |
+| `a_chain_of_100_ms_…`, of the core | A look is never older than its post | It keeps up at 80 ms, and at 110 ms with `current=false` | **It is weaker.** Bug 1790 stays open |
+| Two tests of old looks, and the simulator's checker | The same | No 250 ms of grace | Stricter |
+| `end_of_a_slow_block` | The core asks for the proof, and hands in no more | It counts both kinds of request, to 16 | The ends that it demands are the same |
+
+## The files have changed
+
+| test | what it does now |
+|---|---|
+| `disks.rs`, `gaps.rs`, `repeats.rs`, `terms.rs`, `key_changes.rs` | They find a block's file by its id, and put their faults on `log` and `queue`. A wait may name a damaged record by its number, if no copy has its id |
+| `a_backups_folder_of_an_epoch_hides_no_death` | Epochs have no queues of their own. `a_backup_hides_no_death` copies a real backup over a real drop |
+| `a_queue_crosses_although_the_tips_own_file_is_lost` | It writes no `twins.json` |
+| `damaged_data`, `damaged_backup`, `changed_digits`, `backup_of_an_epoch` | They damage each kind of file that a folder now has, and ask the gateway for the twin's id |
+| `crossing_mail`, `lost_line_old_silence`, `ended_before_a_change` | They wait for other files, or look in another folder |
+| `wrong_payee`, `proofless_sync` | A restart no longer forgets proofs, so they remove `log` too |
+| `expect_the_same_from` | It asks for each block's stage, and reads no folder `dead` |
+| The migrations | `migrate gateway` needs no key |
+
+## Deleted with their code
+
+| tests | what has their cases |
+|---|---|
+| `disk/tests.rs` | `log/tests.rs`, and for bug 209 `a_backup_neither_drops_a_later_post_nor_revives_a_dropped_one`. The final tip has no file of its own. Nothing reads a death in the first release's own words |
+| `ledger/tests.rs`, `rate.rs` | The core's tests of ends, looks and room |
+| `restore/tests.rs` | The three cases on damaged backups |
+| `a_block_that_gets_its_first_id_back_is_known_by_it` | It wrote `twins.json`. The case `final_under_its_first_id` does the same with real changes |
+
+The stand-in's signed overrun now says "the cause", which `a_burst_that_failed_runs_have_used_up_does_not_hide_them` looks for.
