@@ -61,6 +61,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [collapse](decisions/capacity/collapse.md) | Thin links bring on a collapse on one machine, and the counts show that assignments fill the relay blocks. |  |
 | [congestion](decisions/capacity/congestion.md) | Time alone is no reason to send a chunk again, or to bring in another backer. |  |
 | [fair-share](decisions/capacity/fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |  |
+| [lending](decisions/capacity/lending.md) | The relay chain lends idle capacity in turns, from a pool that counts every chain's credit as used. |  |
 | [one-credit](decisions/capacity/one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
 | [runs-thrown-away](decisions/capacity/runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
 | [surplus-checks-and-a-slow-lead](decisions/capacity/surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
@@ -90,6 +91,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [leaders](decisions/consensus/leaders.md) | The beacon shuffles the leaders, and a view has one deadline that liars cannot stretch. |  |
 | [relay-blocks](decisions/consensus/relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](decisions/consensus/entries.md). |  |
 | [restarts](decisions/consensus/restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. |  |
+| [settled-states](decisions/consensus/settled-states.md) | Stages act on the sum of intents |  |
 | [engine](decisions/consensus/engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](decisions/consensus/leaders.md). |
 
 ## Epochs and versions
@@ -102,6 +104,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [one-version](decisions/epochs-and-versions/one-version.md) | One version in one program |  |
 | [retired-keys](decisions/epochs-and-versions/retired-keys.md) | What a later genesis believes of an earlier epoch |  |
 | [revivals](decisions/epochs-and-versions/revivals.md) | A stopped network's keys close it, for a successor that keeps all they can show |  |
+| [revivals-and-quick-proofs](decisions/epochs-and-versions/revivals-and-quick-proofs.md) | A revival keeps every block that has a certificate, and runs none |  |
 | [switching-on-a-rule](decisions/epochs-and-versions/switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
 | [the-line](decisions/epochs-and-versions/the-line.md) | The line: a block's lasting name |  |
 | [ceremony](decisions/epochs-and-versions/ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](decisions/epochs-and-versions/../aims/thresholds.md) The founders now [vote on the logs](decisions/epochs-and-versions/../../bugs/bug-87-slow-choices.md). |
@@ -110,15 +113,17 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [a-sender-pays-for-room](decisions/gateway/a-sender-pays-for-room.md) | A sender waits when its keepers are full |  |
 | [accepted-receipts](decisions/gateway/accepted-receipts.md) | A receipt passes once |  |
 | [delivery](decisions/gateway/delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
 | [final-or-lost](decisions/gateway/final-or-lost.md) | A post has two ends, and the final block at its number proves each. Every other answer has the team keep its parent. |  |
 | [gateway-follows-proofs](decisions/gateway/gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
 | [history-and-archives](decisions/gateway/history-and-archives.md) | History, archives and receipts |  |
 | [messages](decisions/gateway/messages.md) | Messages: the receiver carries the proof |  |
-| [pure-core](decisions/gateway/pure-core.md) | The gateway's decisions move into one state machine without I/O, which every seed plays. The command does not run it yet. |  |
+| [pure-core](decisions/gateway/pure-core.md) | The gateway's decisions move into one state machine without I/O, which every seed plays and the command runs. |  |
 | [pure-mail](decisions/gateway/pure-mail.md) | Messages in the gateway's pure core |  |
 | [recovery-in-the-core](decisions/gateway/recovery-in-the-core.md) | How the core recovers a lost, old or damaged log |  |
+| [the-log-on-disk](decisions/gateway/the-log-on-disk.md) | Each record of the gateway's log is a file that never changes, and files share their syncs. The simulator's log is still a SegmentStore. |  |
 | [votes-name-the-producer](decisions/gateway/votes-name-the-producer.md) | An availability vote names the producer's key |  |
 | [what-mail-removes](decisions/gateway/what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | [what-no-gateway-can-mend](decisions/gateway/what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
@@ -129,6 +134,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [first-mile](decisions/network/first-mile.md) | The client owns its sockets: it asks for BBR, stripes uploads where it gets none, and races a new connection against one that has stalled. |  |
 | [https](decisions/network/https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
 | [mesh](decisions/network/mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
 | [one-key-twice](decisions/network/one-key-twice.md) | A peer stays with the process that it has |  |
@@ -148,6 +154,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [answers](decisions/reads/answers.md) | "Unknown", "expired" and repair's "done" are said only when a count proves them. |  |
 | [current-reads](decisions/reads/current-reads.md) | Current reads: readers' nonces, and vouchers for posts |  |
 | [expiry](decisions/reads/expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
+| [proofs-in-solidity](decisions/reads/proofs-in-solidity.md) | A contract verifies today's proofs, with keys in pages that epochs share |  |
 | [proven-stages](decisions/reads/proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
 | [signed-words](decisions/reads/signed-words.md) | Signing what has no proof |  |
 
@@ -159,6 +166,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [compiled-runs](decisions/rules/compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
 | [confined-workers](decisions/rules/confined-workers.md) | Rules run in long-lived, confined processes |  |
 | [declared-time-in-the-header](decisions/rules/declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
+| [ethereum-node](decisions/rules/ethereum-node.md) | The Ethereum node reads its state with the rules' trie, and shows only what the gateway has run |  |
 | [interpreter](decisions/rules/interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
 | [metered-modules](decisions/rules/metered-modules.md) | A module counts its own fuel and stack |  |
 | [orders](decisions/rules/orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
@@ -222,13 +230,19 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | file | what it says | since then |
 |---|---|---|
 | [arguments-checked](reviews/arguments-checked.md) | Most arguments that a bug has no fix hold, and five claim too much. |  |
+| [changed-tests-ethereum](reviews/changed-tests-ethereum.md) | Changed tests: the Ethereum chain |  |
 | [changed-tests-final-or-lost](reviews/changed-tests-final-or-lost.md) | The tests that changed when a post came to be called lost only for a final block. |  |
 | [changed-tests-gateway-core](reviews/changed-tests-gateway-core.md) | Tests changed for the gateway's core |  |
+| [changed-tests-gateway-switch](reviews/changed-tests-gateway-switch.md) | Tests that changed when the gateway began to run its core |  |
+| [changed-tests-judge](reviews/changed-tests-judge.md) | Rules of the outside judge that changed for version 4 |  |
 | [changed-tests-mail](reviews/changed-tests-mail.md) | Tests that changed when validators began to keep messages |  |
+| [changed-tests-meter](reviews/changed-tests-meter.md) | Tests that changed with the meter |  |
 | [changed-tests-migrate](reviews/changed-tests-migrate.md) | Tests that changed when `lattice migrate` replaced the carry-over |  |
 | [changed-tests-orders](reviews/changed-tests-orders.md) | Tests changed for plain terms |  |
+| [changed-tests-quick-proof](reviews/changed-tests-quick-proof.md) | Changed tests: signed refusals and the quick proof |  |
 | [changed-tests-recovery](reviews/changed-tests-recovery.md) | Tests that changed with the fixes of a gateway's recovery |  |
 | [changed-tests-second-reading](reviews/changed-tests-second-reading.md) | A second reading of the tests that changed since aaa20719 |  |
+| [changed-tests-settled-states](reviews/changed-tests-settled-states.md) | Changed tests: settled states |  |
 | [changed-tests-trust](reviews/changed-tests-trust.md) | Tests changed for signed words, halts and retired keys |  |
 | [changed-tests-versions](reviews/changed-tests-versions.md) | Tests changed for one version |  |
 | [hand-over-new-user](reviews/hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |

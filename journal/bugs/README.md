@@ -368,7 +368,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
 | [1362](bug-1362-busy-partner.md) | A busy partner kept `receive` from taking the payments of others. | fixed |
 | [1363](bug-1363-half-proven-mail.md) | One lost message held back a block's letters to other chains. | fixed |
-| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | **fixed in part** |
+| [1400](bug-1400-a-sibling-under-a-new-key.md) | A gateway on a backup signs a sibling of a block that it stored under a new key. | fixed |
 | [1401](bug-1401-a-full-queue-outlasts-the-minute.md) | The end of a full queue waits over a minute. | fixed |
 | [1410](bug-1410-an-orphan-revived.md) | A change of validators made an orphan's bundle final. | fixed |
 | [1411](bug-1411-a-live-backup.md) | A backup of a running gateway hid a block's letters. | fixed |
@@ -406,7 +406,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1570](bug-1570-a-rejected-upgrade-dropped-a-queue.md) | A rejected `chain upgrade --from` dropped queued blocks. | fixed |
 | [1571](bug-1571-a-block-freed-no-room.md) | After new limits, a block freed no room. | fixed |
 | [1572](bug-1572-replaced-rules-came-back.md) | A replaced module came back after 16 blocks under the new one. | fixed |
-| [1573](bug-1573-a-long-queue-after-a-change.md) | After a change of validators, an upgrade dropped the end of a long queue. | **fixed in part** |
+| [1573](bug-1573-a-long-queue-after-a-change.md) | After a change of validators, an upgrade dropped the end of a long queue. | fixed |
 | [1574](bug-1574-an-overrun-quota.md) | An owner overran its module quota. | fixed |
 | [1575](bug-1575-a-named-start-floated.md) | A drop brought an upgrade before the block that its owner named. | fixed |
 | [1576](bug-1576-an-urgent-upgrade-was-rejected.md) | An urgent upgrade to a large module was rejected. | fixed |
@@ -607,3 +607,18 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2380](bug-2380-one-proxy-for-all.md) | One proxy counts as all validators. | fixed |
 | [2381](bug-2381-all-restored.md) | Restoring all backups forks the chains silently. | **fixed in part** |
 | [2440](bug-2440-a-force-gave-up-all-lists.md) | A force of one number let a sibling in at a later one. | fixed |
+| [2520](bug-2520-one-bundle-had-two-lines.md) | One bundle had two lines, so it was called lost and became final twice. | fixed |
+| [2521](bug-2521-a-guessed-line-was-passed-on.md) | A guessed line was passed on, so a standby called a final body lost. | fixed |
+| [2540](bug-2540-unsigned-refusals.md) | One proxy has a gateway drop sound blocks. | fixed |
+| [2541](bug-2541-forged-offences.md) | Retired keys forge an offence. | fixed |
+| [2560](bug-2560-a-message-on-one-disk.md) | A final message came to rest on one disk, or on none. | fixed |
+| [2561](bug-2561-a-wiped-intent.md) | Wiped validators could help to replace a settled block. | fixed |
+| [2580](bug-2580-an-overtaken-queue-at-a-handover.md) | A queue that two orders had overtaken lost blocks on its way to version 4. | fixed |
+| [2600](bug-2600-a-withdrawn-report.md) | A withdrawn report lets a revival revert a final block. | fixed |
+| [2601](bug-2601-a-second-successor.md) | A closed epoch gets a second successor from backups. | fixed |
+| [2602](bug-2602-a-revival-keeps-hearsay.md) | A revival keeps an offence that retired keys forged. | fixed |
+| [2603](bug-2603-a-revival-forgets-the-epoch-before.md) | A revived epoch calls blocks expired that an earlier one still serves. | fixed |
+| [2640](bug-2640-a-revival-forgot-the-epoch-before.md) | A revival forgets the epoch before the one that it revives. | fixed |
+| [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | **open** |
+| [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
+| [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |
