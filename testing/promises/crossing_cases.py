@@ -35,7 +35,7 @@ def revived_after_a_change(net: Net) -> bool:
     return all(it["status"] == 200 for it in answers)
 
 
-@case("long", open_bug=2641)
+@case("landing")
 def loser_before_a_revival(net: Net) -> bool:
     """Blocks that were stored and never included outlast a revival with lost disks, and then a change (P2)."""
     net.n = 4

@@ -721,7 +721,7 @@ def queued(h):
     spared = {u["chain"] for u in updates if u.get("sparing")} - {u["chain"] for u in updates if not u.get("sparing")}
     confirmed = {e["got"]["id"] for e in taken_blocks(h)}
     for e, status in h.statuses:
-        if "recipe" in e and e["status"] == 410 and status["id"] not in confirmed:
+        if "recipe" in e and e.get("status") == 410 and status["id"] not in confirmed:
             continue  # The first post under new rules gets this in place of its 200, if another order has replaced them.
         if status["stage"] in ("dropped", "refused") and status["chain"] in spared and not h.troubled(f"g-{status['chain']}", 0, e["t"], "lost"):
             yield f"ended by a default upgrade: {show(e)}"
