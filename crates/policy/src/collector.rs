@@ -199,7 +199,9 @@ impl Collector {
         match self.phase {
             Phase::Gathering => (Vec::new(), reason),
             Phase::Settling { .. } => {
-                (self.phase, self.due_ms) = (Phase::Checking, now_ms + config.team_ms);
+                // Nobody can answer before the block has run, on a worker that another run may hold.
+                let stalled_ms = now_ms + config.team_ms + 2 * self.run_ms;
+                (self.phase, self.due_ms) = (Phase::Checking, stalled_ms);
                 let calls = self.call_enough(config, needs);
                 self.advance(config, now_ms);
                 if self.grace_ms > 0 {
@@ -210,7 +212,7 @@ impl Collector {
             }
             // Only so that no draw, however unlucky, waits for ever.
             Phase::Checking => {
-                self.due_ms = now_ms + config.team_ms;
+                self.due_ms = now_ms + config.team_ms + self.run_ms;
                 (self.call_lowest(self.thresholds.size().div_ceil(100)), Reason::Stalled)
             }
             Phase::Doubting { took_ms } | Phase::Replacing { took_ms } => {
@@ -310,10 +312,14 @@ impl Collector {
     /// shows in a first half that took too long, and in approvals that were still coming just now.
     fn note_no_shows(&mut self, config: &Config, took_ms: u64, now_ms: u64) {
         let (approved, called) = self.turnout();
+        let (missing, recent) = (called - approved, approved.saturating_sub(self.halfway.1));
+        let late = (recent * config.late_approvals).min(missing);
+        // On uneven links the first half is in time, but the late ones are more than a few stragglers.
+        let is_uneven = took_ms > config.no_show_least_ms + self.run_ms
+            && 100 * late >= config.uneven_late_percent * missing;
         // Liars could keep up a trickle, so it counts only in the first rounds.
-        let is_busy = took_ms > self.check_ms && now_ms < self.drawn_ms + took_ms * 9 / 4;
-        let recent = if is_busy { approved.saturating_sub(self.halfway.1) } else { 0 };
-        let late = (recent * config.late_approvals).min(called - approved);
+        let is_early = now_ms < self.drawn_ms + took_ms * 9 / 4;
+        let late = if is_early && (took_ms > self.check_ms || is_uneven) { late } else { 0 };
         self.late_rate = late as f64 / (called - approved).max(1) as f64;
         self.answer_rate = ((approved + late) as f64 / called.max(1) as f64).max(LEAST_ANSWER_RATE);
         for standing in self.checkers.values_mut().filter(|one| **one == Standing::Called) {

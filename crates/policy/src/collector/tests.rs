@@ -16,6 +16,8 @@ struct Network {
     is_early: fn(ValidatorIndex) -> bool,
     /// How much later than the collector it hears the beacon.
     lag_ms: fn(ValidatorIndex) -> u64,
+    /// What the collector is told of the block.
+    describe: fn(Collector) -> Collector,
 }
 
 #[derive(Debug)]
@@ -37,6 +39,7 @@ impl Network {
             check_ms: |_| Some(300),
             is_early: |_| false,
             lag_ms: |_| 0,
+            describe: |collector| collector,
         }
     }
 
@@ -60,7 +63,7 @@ impl Network {
         let holders = thresholds.indices().filter(|&v| (self.has_ticket)(v));
         let mut secret: BTreeMap<_, _> = holders.map(|v| (v, tranche(v))).collect();
         let levels = Levels::new(&self.config, thresholds, needs, secret.len());
-        let mut collector = Collector::new(thresholds, levels, secret.len(), 0);
+        let mut collector = (self.describe)(Collector::new(thresholds, levels, secret.len(), 0));
         let (mut working, mut checks) = (Vec::new(), 0);
         for (validator, tranche) in secret.extract_if(.., |&one, _| (self.is_early)(one)) {
             collector.on_assignment(validator, tranche);
@@ -346,6 +349,38 @@ fn checkers_that_are_only_late_on_busy_machines_are_not_all_replaced() {
     let without = Network { config, ..busy }.play();
     assert!(with.mean_checks * 3 < without.mean_checks * 2, "{with:?} {without:?}");
     assert!(with.longest_ms < without.longest_ms * 3 / 2, "{with:?} {without:?}");
+}
+
+#[test]
+fn a_block_is_not_stalled_while_its_checkers_are_still_running_it() {
+    let config = Config { slow_checkers_percent: 0, ..Config::default() };
+    let describe = |it: Collector| it.with_check_ms(4500).with_run_ms(4000);
+    let outcome =
+        Network { config, describe, check_ms: |_| Some(4500), ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 57, "{outcome:?}");
+}
+
+/// A bundle of 5 MiB takes from 0.5 to 3.5 s, and under 0.9 s on half of the links.
+#[test]
+fn checkers_on_slower_links_are_not_all_replaced_while_their_approvals_keep_coming() {
+    let check_ms = |validator| Some(87_500 / (25 + u64::from(validator) / 4));
+    let describe = |it: Collector| it.with_check_ms(1124).with_run_ms(100);
+    let outcome = Network { check_ms, describe, ..Network::healthy() }.play();
+    assert!(outcome.mean_checks <= 66 && outcome.longest_ms <= 4000, "{outcome:?}");
+}
+
+#[test]
+fn a_few_stragglers_do_not_put_off_the_replacement_of_many_no_shows() {
+    let calls = |stragglers: std::ops::Range<ValidatorIndex>| {
+        let (collector, config, needs) = half_approved_at(1000);
+        let mut collector = collector.with_check_ms(1124);
+        let due_ms = collector.due_ms();
+        collector.poll(&config, &needs, due_ms - 200);
+        stragglers.for_each(|late| collector.on_approval(late, even_tranche(late)));
+        collector.poll(&config, &needs, due_ms);
+        collector.late_rate
+    };
+    assert_eq!([calls(32..34), calls(32..40)], [0.0, 1.0]);
 }
 
 /// Four of five backers have approved a block among thirteen, and nobody else ever does.
