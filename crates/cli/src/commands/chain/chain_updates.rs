@@ -4,11 +4,12 @@ use super::{
     LimitArgs, Preview,
     allowance::ReservationArgs,
     carry::{carry_out, is_registered, upgrade},
+    sending::Sending,
     show,
 };
 use crate::{network::Network, secrets};
 use anyhow::{Context, bail, ensure};
-use lattice_client::Code;
+use lattice_client::{Basis, Code};
 use lattice_protocol::{
     Allowance, ChainName, ChainUpdate, Head, Limits, PART_BYTES, PublicKey, Registration,
     Reservation, SigningKey,
@@ -48,6 +49,9 @@ pub struct Register {
     limits: LimitArgs,
     #[command(flatten)]
     reservation: ReservationArgs,
+    /// Only ask whether it fits, and print the hash that its blocks would name
+    #[arg(long)]
+    dry_run: bool,
 }
 
 impl Register {
@@ -85,6 +89,12 @@ impl Register {
                 .reservation;
             if bytes > PART_BYTES {
                 registration.rules.module.clear();
+            }
+            if self.dry_run {
+                let terms = rules.terms(registration.reservation.cpu_ms);
+                let order = ChainUpdate::RegisterUntil { registration, last_height: 0 };
+                Sending::new(client, &key, &order).try_only(Basis::new(0)).await?;
+                return Preview { dry_run: true }.announce(terms, output).map(drop);
             }
             let mut chain = match client.certain_chain(&self.name).await {
                 // An earlier run was cut short during the upload.

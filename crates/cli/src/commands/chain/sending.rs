@@ -55,6 +55,14 @@ impl<'a> Sending<'a> {
         Ok(Some(delay))
     }
 
+    /// Whether validators would take it now. Its signature does not leave.
+    pub async fn try_only(mut self, basis: Basis) -> anyhow::Result<()> {
+        self.date().await?;
+        let signed = SignedChainUpdate::new(self.client.validator_set(), self.key, self.order);
+        let tried = self.client.try_chain_update(&signed, basis).await;
+        tried.map_err(|error| anyhow!(error).context("the order would not be taken now"))
+    }
+
     /// Why the chain update's place was taken without its effect.
     pub fn failure(&mut self) -> anyhow::Error {
         match self.rejection.take() {
