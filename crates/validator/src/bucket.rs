@@ -93,6 +93,7 @@ impl ChainBuckets {
     /// Whether the chain can pay for a block that is saved already, and still for so many new ones.
     pub fn has_spare(&self, now: u64, chain: &Chain, new_blocks: u32) -> bool {
         let (price, burst_ms) = self.terms(chain);
+        let now = with_loans(now, chain);
         self.bucket(chain).wait(now, price * (1 + u64::from(new_blocks)), 2 * burst_ms) == 0
     }
 
@@ -221,6 +222,7 @@ mod tests {
             net.approve(serial);
         }
         let (now, mut its) = (net.state.time_ms(), net.state.chain(&chain(0)).unwrap().clone());
+        assert!(buckets.has_spare(now, &its, 1), "bug 2581");
         let mut siblings = 0;
         while buckets.wait(now, &its, &key) == 0 {
             buckets.charge_for(now, &its, &net.header(&chain(0), siblings));
