@@ -46,6 +46,18 @@ Those blocks wait for their rulings. That takes back what the quick proof gains 
 | Overruns | A proxy that swaps the bundle, the nonce or the backer | The bundle is checked before it runs. The word names the nonce and the block, and is checked with the key of the backer that was asked |
 | Spared terms | Old terms that outlast a cut | They end within one queue, and their blocks count in full against the credit |
 
+## What held in play
+
+Seven real validators ran for 100 s, three times, with two rival producers on each of two chains. Honest validators were killed, paused, killed all at once, and with one liar also wiped: 45 faults in all.
+
+| liars | what they did | quick proofs |
+|---|---|---|
+| 2 | `never-finalize`, `double-vote`, `false-dispute` | 218 |
+| 1 | `withhold-proposal`, `never-finalize`, `trickle-forgeries` | 216 |
+| 1 | `false-dispute`, `censor` | 288 |
+
+The relay chain ruled each of those blocks final. No honest validator was disabled, raised an alarm or exited.
+
 ## Not tried
 
-Nothing ran in the simulator, and no lying validator as a process. So R24, R5 and R12 have only been read.
+Nothing ran in the simulator. No block overran its time, so lapses against locks have only been read. The faults were random, and not aimed at a hop.
