@@ -22,7 +22,7 @@ The price is that an idle chain's *credit* is not lent, though its throughput is
 ## What differs from the prototype
 
 - **A grant has time, bytes and blocks, and no single weight.** With one number, a chain whose largest block is long beside its mean would hold hundreds of times its bytes, and four such chains could keep the pool for ever. Now an unused grant lies within its own chain's credit.
-- **Bytes are lent from the chain's own last hour,** and not from a disk size in the genesis. We first wanted one budget for the network, as large as the registrar could sell. Among four validators that lets one chain write 1.5 TB a day, where `lattice doctor` asks for 42 GB.
+- **Bytes may run an hour ahead of the chain's own rate,** and do not go by a disk size in the genesis. We first wanted one budget for the network, as large as the registrar could sell. Among four validators that lets one chain write 1.5 TB a day, where `lattice doctor` asks for 42 GB.
   The own hour needs no new field, and leaves repair's sums alone. A chain can run at six times its bytes for 30 minutes.
 - **Blocks a second are a rate, and no part of the pool.** As pending blocks, 36 s of them would allow 900 a second on machines that state 150.
 - **The window stays.** A fourfold one would move the end of every cut and upgrade. Sixteen blocks suffice for eight times the rate.

@@ -6,8 +6,8 @@ use lattice_protocol::{CREDIT_MS, Header};
 
 /// The default. Whoever has given a chain a smaller burst wants it held to its rate.
 pub const BORROWING_BURST: u32 = 16;
-/// Bytes stay on the disks for a day, so they are lent only from what the chain's own rate has left
-/// unused within this time. Disks and repair then get no more in a day than the rates allow, and a 24th.
+/// Bytes stay on the disks for a day, so a chain's may run only this far ahead of its own
+/// rate. Disks and repair then get no more in a day than the rates allow, and a 24th.
 pub const SAVINGS_MS: u64 = 3_600_000;
 /// A block that lapses can take twice what it was lent, and an invalid one is checked by everybody.
 const DISTRUST_MS: u64 = 3_600_000;

@@ -13,7 +13,7 @@ pub use loan::{BORROWING_BURST, SAVINGS_MS};
 
 use crate::{Chain, State, work::Work};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{ChainName, Header, ValidatorSet};
+use lattice_protocol::{ChainName, Header, ValidatorSet, window};
 use std::collections::BTreeSet;
 
 /// The registrar sells what takes 24 s of this, and the rest of a block's minute goes to its other steps.
@@ -45,8 +45,13 @@ impl Meter {
 
     fn charge_blocks(&mut self, validator_set: &ValidatorSet, time_ms: u64, count: u64) {
         let each_second = u64::from(validator_set.params().machines.blocks_per_s).max(1);
-        let paid_us = self.blocks_paid_us.max(time_ms.saturating_mul(1000));
-        self.blocks_paid_us = paid_us.saturating_add(count * 1_000_000 / each_second);
+        let (now_us, price_us) =
+            (time_ms.saturating_mul(1000), |count: u64| count * 1_000_000 / each_second);
+        // Floors can exceed that rate for long after an outage, and that is no reason not to lend
+        // afterwards. No turn has as many blocks as the widest window.
+        let latest_us = now_us.saturating_add(BLOCKS_AHEAD_US + price_us(window(1)));
+        self.blocks_paid_us =
+            self.blocks_paid_us.max(now_us).saturating_add(price_us(count)).min(latest_us);
     }
 }
 
@@ -84,8 +89,7 @@ impl State {
     /// Pays for a block that has just become pending.
     pub(crate) fn spend(&mut self, validator_set: &ValidatorSet, header: &Header, is_lent: bool) {
         let (time_ms, name) = (self.time_ms, &header.chain);
-        // Floors can exceed that rate for long after an outage, and that is no reason not to lend afterwards.
-        if self.chains[name].loan.grant.blocks == 0 && self.meter.has_blocks(time_ms) {
+        if self.chains[name].loan.grant.blocks == 0 {
             self.meter.charge_blocks(validator_set, time_ms, 1);
         }
         self.edit_chain(name).spend(header, time_ms, is_lent);

@@ -181,6 +181,22 @@ fn no_more_blocks_are_lent_than_the_genesis_keeps_up_with() {
     assert!((35..=16 + 40 + 6).contains(&count), "{count}");
 }
 
+/// Bug 2582.
+#[test]
+fn only_the_blocks_a_second_that_other_floors_leave_are_lent() {
+    let mut net = stating(Machines { blocks_per_s: 1, ..Machines::AMPLE }, 2);
+    net.set_interval(&chain(1), 2000);
+    let [first, last] = [30_000, 130_000].map(|end_ms| {
+        while net.state.time_ms() < end_ms {
+            let is_due =
+                net.state.chain(&chain(1)).unwrap().included.number * 2000 < net.state.time_ms();
+            offer_of(&mut net, is_due.into(), 1000).into_iter().for_each(|it| _ = net.approve(it));
+        }
+        net.state.next_serial()
+    });
+    assert!((90..=110).contains(&(last - first)), "{} in 100 s", last - first);
+}
+
 /// Each of its blocks has the bytes of twenty minutes of its rate, which pays twice as fast.
 #[test]
 fn bytes_are_lent_only_from_an_hour_of_the_chains_own_rate() {
