@@ -24,6 +24,10 @@ impl Hedge {
         self.awaited.len()
     }
 
+    pub fn awaits(&self, peer: ValidatorIndex) -> bool {
+        self.awaited.contains_key(&peer)
+    }
+
     /// How many more peers to ask. Without a few spares the slowest of hundreds would set the time.
     /// Once some have failed, some of their replacements will too.
     pub fn wanted(&self, config: &Config) -> usize {

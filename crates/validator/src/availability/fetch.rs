@@ -5,10 +5,12 @@
 
 pub mod company;
 mod depots;
+mod rounds;
 
 use crate::{
     Source,
     context::Context,
+    peers::Service,
     reads::absence::{Denials, Failure, Nonce},
     wire::{Message, Purpose},
 };
@@ -18,6 +20,7 @@ use lattice_erasure::{Chunk, ProvenChunk};
 use lattice_net::To;
 use lattice_policy::hedge::Hedge;
 use lattice_protocol::{BlockId, Header, Signers, ValidatorIndex};
+use rounds::Rounds;
 use std::collections::BTreeMap;
 
 /// A client's fetch lasts at least this long before it counts as hopeless.
@@ -36,6 +39,7 @@ pub struct Fetch {
     asked_whole: BTreeMap<ValidatorIndex, u64>,
     depots: Depots,
     hedge: Hedge,
+    rounds: Rounds,
     proven: Vec<ProvenChunk>,
     given: Signers,
     /// Holders still to be asked in this round, best last. They are ranked at most once a tick.
@@ -74,6 +78,7 @@ impl Fetch {
             asked_whole: BTreeMap::new(),
             depots: Depots::default(),
             hedge: Hedge::new(ctx.thresholds().data_chunks()),
+            rounds: Rounds::default(),
             proven: Vec::new(),
             given: Signers::default(),
             unasked: None,
@@ -190,9 +195,12 @@ impl Fetch {
             self.hedge.on_failure(from);
             return None;
         };
+        let is_prompt = self.hedge.awaits(from);
         self.keep(from, proven);
         // Another fetch of the same block may have asked for it.
         if let Some(&asked_at) = self.asked.get(&from) {
+            self.rounds.on_answer(asked_at, ctx.now);
+            self.rate(ctx, from, if is_prompt { Service::Prompt } else { Service::Unknown });
             self.note_delay(ctx, from, asked_at, 1);
         }
         self.take_if_enough(ctx)
@@ -248,6 +256,24 @@ impl Fetch {
         }
     }
 
+    fn rate(&self, ctx: &mut Context, holder: ValidatorIndex, service: Service) {
+        if !matches!(self.purpose, Purpose::Client(_)) {
+            ctx.peers.note_service(holder, service);
+        }
+    }
+
+    /// That is no blame, since they may only be far away. Their answers still count if they come.
+    fn give_up_the_silent(&mut self, ctx: &mut Context) {
+        let Some(until) = self.rounds.take_over(ctx.policy.quiet_ms, ctx.now) else { return };
+        let is_silent = |(&holder, &asked_at): (&ValidatorIndex, &u64)| {
+            Some(holder).filter(|_| asked_at <= until && self.hedge.awaits(holder))
+        };
+        for holder in Vec::from_iter(self.asked.iter().filter_map(is_silent)) {
+            self.hedge.on_failure(holder);
+            self.rate(ctx, holder, Service::Silent);
+        }
+    }
+
     /// Stops counting on those who are late.
     pub fn on_tick(&mut self, ctx: &mut Context) {
         let now = ctx.now;
@@ -260,6 +286,7 @@ impl Fetch {
             }
             return;
         }
+        self.give_up_the_silent(ctx);
         let slow_start_ms = ctx.link.window.slow_start_ms(&ctx.policy, self.chunk_bytes);
         let timeout_ms = ctx.link.chunk_latency.longer_timeout_ms(&ctx.policy, slow_start_ms);
         let late = self.hedge.expire(timeout_ms, now);
@@ -316,6 +343,7 @@ impl Fetch {
     fn count_on(&mut self, ctx: &mut Context, chosen: Vec<ValidatorIndex>) -> usize {
         chosen.iter().for_each(|&holder| self.hedge.on_asked(holder, ctx.now));
         self.asked.extend(chosen.iter().map(|&holder| (holder, ctx.now)));
+        self.rounds.on_asked(chosen.len(), ctx.now);
         let (count, block, purpose) = (chosen.len(), self.block, self.purpose);
         self.request(ctx, chosen, Message::Want { block, purpose, whole: false });
         count

@@ -203,3 +203,22 @@ fn a_validator_that_the_relay_chain_has_disabled_becomes_a_suspect() {
     duties.on_consensus(Arc::new(h.net.state), lattice_consensus::Mode::Voting);
     assert!(duties.ctx.peers.score(liar).0);
 }
+
+#[test]
+fn once_the_answers_stop_the_silent_are_replaced_and_proven_holders_come_first() {
+    let (mut h, mut fetch, block) = start(Vec::new());
+    let mut asked = asked_after(&mut h, &mut fetch, 0);
+    asked.sort_by_key(|&holder| holder == h.ctx.me);
+    let (silent, prompt) = asked.split_at(3);
+    h.pass(100);
+    answer(&mut h, &mut fetch, &block, prompt);
+    assert!(asked_after(&mut h, &mut fetch, 99).is_empty());
+    let others = asked_after(&mut h, &mut fetch, 1);
+    assert!(others.len() > silent.len());
+    // Those that come first in the secret order have not answered.
+    let proven = [prompt, &others[..silent.len()]].concat();
+    assert!(answer(&mut h, &mut fetch, &block, &proven));
+    let next = asked_for_another(&mut h, 2000);
+    assert!(next.len() == NEEDED && next.iter().all(|holder| proven.contains(holder)));
+    assert!(silent.iter().all(|&holder| !h.ctx.peers.score(holder).0));
+}
