@@ -125,7 +125,8 @@ impl Approvals {
             let signed = (message(validator_set, block), signature.point().ok_or(BAD)?);
             groups.push((validator_set.voting_sum(signers), vec![signed]));
         }
-        if !bls::verify_both(&crate::saved::by_signers(validator_set, saved)?, &groups) {
+        let saved = crate::saved::unchecked(validator_set, saved);
+        if !bls::verify_both(&crate::saved::by_signers(validator_set, &saved)?, &groups) {
             return Err(match (groups.len(), saved.len()) {
                 (0, _) => BadSignature("saved certificate"),
                 (_, 0) => BAD,

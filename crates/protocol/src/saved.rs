@@ -1,7 +1,7 @@
 //! Availability votes for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, PartialSignature, Partials, PublicKey, Sifted,
+    BadSignature, BlockId, BlsSignature, Digest, PartialSignature, Partials, PublicKey, Sifted,
     SignedHeader, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
 };
 use blst::MultiPoint;
@@ -147,13 +147,23 @@ impl SavedCertificate {
         validator_set: &ValidatorSet,
         all: &[(Saving, &Self)],
     ) -> Result<(), BadSignature> {
-        let subject = |one: &(Saving, &Self)| validator_set.message("saved certificate", one);
-        let unknown: Vec<_> =
-            all.iter().filter(|one| !validator_set.recalls(&subject(one))).copied().collect();
+        let unknown = unchecked(validator_set, all);
         bls::verify_each(&by_signers(validator_set, &unknown)?).then_some(()).ok_or(BAD)?;
-        unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
+        unknown.iter().for_each(|one| validator_set.remember(&subject(validator_set, one)));
         Ok(())
     }
+}
+
+fn subject(validator_set: &ValidatorSet, one: &(Saving, &SavedCertificate)) -> Digest {
+    validator_set.message("saved certificate", one)
+}
+
+/// Those that are not remembered as good. A sum holds without the others just if it holds with them.
+pub(crate) fn unchecked<'a>(
+    validator_set: &ValidatorSet,
+    all: &[(Saving, &'a SavedCertificate)],
+) -> Vec<(Saving, &'a SavedCertificate)> {
+    all.iter().filter(|one| !validator_set.recalls(&subject(validator_set, one))).copied().collect()
 }
 
 /// Certificates with the same signers have the same key, and so can share a pairing.
