@@ -9,7 +9,7 @@ mod monotonic;
 pub mod sockets;
 mod workers;
 
-pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To};
+pub use links::{Envelope, Inbox, Lane, Links, MAX_MESSAGE_BYTES, Network, To, others};
 pub use monotonic::Monotonic;
 pub use workers::{Staged, Threads, Urgency, WorkerJob, Workers, read_apart, run};
 

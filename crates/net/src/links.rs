@@ -33,6 +33,12 @@ pub enum To {
     Others,
 }
 
+/// [`To::Others`] among `size` validators, in the order of sending. Hundreds of sends take tens of
+/// milliseconds, so collectors who send the same thing must not all begin with the same peer.
+pub fn others(me: ValidatorIndex, size: usize) -> impl Iterator<Item = ValidatorIndex> {
+    (me + 1..size as ValidatorIndex).chain(0..me)
+}
+
 /// The sending half of a validator's network.
 pub trait Links: Send + Sync + 'static {
     /// Never waits: when a peer is down or its queue is full, the message is dropped and counted.

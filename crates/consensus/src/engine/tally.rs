@@ -38,11 +38,22 @@ impl Tally {
         if self.sifted.len() + self.unchecked.len() < needed {
             return (Vec::new(), None);
         }
-        let forgers = BlsSignature::spoilers(validator_set, &statement(), self.unchecked.clone());
+        let statement = statement();
+        // Most of the work is unpacking the signatures, which a search for forgers would do twice.
+        if self.sifted.is_empty()
+            && let Some((signers, sum)) = sum_of(&self.unchecked)
+            && sum.is_sum_of(validator_set, &signers, &statement)
+        {
+            self.sifted = std::mem::take(&mut self.unchecked);
+            return (Vec::new(), Some((signers, sum)));
+        }
+        let forgers = BlsSignature::spoilers(validator_set, &statement, self.unchecked.clone());
         self.sifted.extend(self.unchecked.drain(..).filter(|(one, _)| !forgers.contains(one)));
-        let sifted = self.sifted.iter().filter(|_| self.sifted.len() >= needed);
-        let signers = sifted.clone().map(|(signer, _)| *signer).collect();
-        let sum = BlsSignature::sum(sifted.map(|(_, signature)| *signature));
-        (forgers, sum.map(|sum| (signers, sum)))
+        (forgers, (self.sifted.len() >= needed).then(|| sum_of(&self.sifted)).flatten())
     }
+}
+
+fn sum_of(all: &[(ValidatorIndex, BlsSignature)]) -> Option<(Signers, BlsSignature)> {
+    let sum = BlsSignature::sum(all.iter().map(|(_, signature)| *signature))?;
+    Some((all.iter().map(|(signer, _)| *signer).collect(), sum))
 }

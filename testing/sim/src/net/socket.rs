@@ -39,7 +39,7 @@ impl Links for Socket {
         let peers = match to {
             To::One(peer) => vec![peer],
             To::Some(peers) => peers,
-            To::Others => net.thresholds.indices().filter(|&peer| peer != from).collect(),
+            To::Others => lattice_net::others(from, net.thresholds.size()).collect(),
         };
         cpu::spend(Duration::from_nanos(cpu::loop_ns(cpu::SENT_NS * peers.len() as u64)));
         // A message leaves only after the work that its sender did before sending it.
