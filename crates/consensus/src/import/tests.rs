@@ -223,7 +223,7 @@ fn a_silent_peer_is_not_asked_again_before_all_others() {
 }
 
 #[test]
-fn only_a_coming_leader_of_a_hurried_view_rehearses() {
+fn only_the_next_two_leaders_rehearse() {
     run(
         |rotation| rotation.leader(VIEW + 3),
         async |shared, _| {
@@ -237,7 +237,7 @@ fn only_a_coming_leader_of_a_hurried_view_rehearses() {
                 shared.schedule.lock().enter(view);
                 entries.rehearse(&mut ctx, &tree.tip.state, 0)
             };
-            assert!(!rehearses_in(VIEW + 1));
+            assert_eq!([0, 1].map(|ahead| rehearses_in(VIEW + ahead)), [false, true]);
             shared.schedule.lock().hurry.note_late(VIEW);
             assert_eq!([1, 2, 3].map(|ahead| rehearses_in(VIEW + ahead)), [true, true, false]);
         },

@@ -122,6 +122,18 @@ struct MachineOptions {
     /// How many times as long their work takes.
     #[arg(long, default_value_t = 2.0, requires = "slow_hosts")]
     slowdown: f64,
+    /// Each validator has a rented machine of two cores, with default TCP. It sets all of the above.
+    // It comes within a tenth of real machines, where the default is a third too fast. It is off since it
+    // runs on one thread, and the target's machines are larger. Turn it on to foretell a drill on such
+    // machines. See `journal/measurements/what-the-simulator-flatters.md`.
+    #[arg(long, requires = "scenario", conflicts_with_all = ["cores", "checkers", "threads"])]
+    rented: bool,
+}
+
+impl MachineOptions {
+    fn checkers(&self) -> usize {
+        if self.rented { 2 } else { self.checkers }
+    }
 }
 
 impl Scripted {
@@ -130,7 +142,7 @@ impl Scripted {
         let Some(file) = &self.scenario else { return Ok(()) };
         let script = self.amend(Script::parse(&fs::read_to_string(file)?)?);
         let mut notes = script.omissions();
-        let (block_time_ms, checkers) = (self.block_time_ms, self.machines.checkers);
+        let (block_time_ms, checkers) = (self.block_time_ms, self.machines.checkers());
         let mut plan = if self.nearest {
             let (plan, refusal) = script.plan_at_any_rate(block_time_ms, checkers)?;
             notes.extend(refusal);
@@ -169,7 +181,7 @@ impl Scripted {
         let network = scenario.network.get_or_insert_default();
         network.round_trip_ms = self.links.round_trip_ms.or(network.round_trip_ms);
         network.mbit_s = self.links.mbit_s.or(network.mbit_s);
-        network.slow_start |= self.links.slow_start;
+        network.slow_start |= self.links.slow_start || self.machines.rented;
         script
     }
 
@@ -182,7 +194,7 @@ impl Scripted {
             return Err("--slow-hosts must be at most --hosts, and --slowdown 1 to 1000".into());
         }
         let is_large = self.scale.is_none() && script.is_large();
-        setup.is_sharded = self.threads || is_large && cores.is_none();
+        setup.is_sharded = self.threads || is_large && cores.is_none() && !self.machines.rented;
         setup.quick = self.quick || setup.is_sharded;
         setup.hosts = cores.map(|cores| Hosts {
             count: hosts.get(),
@@ -191,6 +203,9 @@ impl Scripted {
             slow: slow_hosts,
             slowdown,
         });
+        if self.machines.rented {
+            setup.hosts = Some(Hosts::rented(setup.validators.into()));
+        }
         setup.drill_clock = self.drill_clock;
         if let Some(hardware) = &mut setup.hardware {
             hardware.stays_warm = self.links.stay_warm;
