@@ -10,6 +10,7 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_an_operator_may_be_abs
     register(site);
     let api = &site.apis("old/genesis.json")[0];
     site.run(&format!("old submit {OLD} --key team.key busy bundle"));
+    let first = site.json(&format!("{api}/v1/chains/busy"))["final"]["id"].take();
     // An accusation counts only if it comes before its block is final.
     eventually("the accuser is disabled", || {
         site.run(&format!("old submit {OLD} --key team.key idle bundle"));
@@ -25,7 +26,10 @@ fn a_chain_goes_on_from_a_tip_whose_proof_has_expired_and_an_operator_may_be_abs
     let id = site.post(&url, "wait=final", "the second");
     assert_eq!(verify(site, &format!("{url}/v1/chains/busy/final/2?wait_ms=25000")), id);
     // An expired proof stays on disk until its whole file has expired.
-    assert!([200, 410].contains(&site.answer(&format!("{url}/v1/chains/busy/final/1")).0));
+    let expired = format!("{url}/v1/chains/busy/final/1");
+    if site.answer(&expired).0 != 410 {
+        assert_eq!(verify(site, &expired).trim(), first);
+    }
     let api = &site.apis("old/genesis.json")[0];
     site.write("offences.json", site.json(&format!("{api}/v1/offences")));
     assert!(
@@ -65,6 +69,7 @@ fn a_chain_whose_tip_has_no_proof_goes_on_under_rules_with_messages() {
     }
 
     let (body, (_gateway, url)) = ("S\x04busy\x02\0\0\0hi", site.gateway("new", NEW));
+    assert_eq!(site.answer(&format!("{url}/v1/chains/busy/final/1")).0, 410);
     site.write("body", body);
     site.run(&format!("new submit {NEW} --key team.key idle body --senders busy"));
     assert_eq!(site.answer(&format!("{url}/v1/chains/busy/outbox/idle")).1, "");
