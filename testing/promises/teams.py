@@ -122,6 +122,8 @@ class Poster(Team):
 
     One that `trusts` never repeats a post that got 200."""
 
+    WAITS = "", "", "&wait=saved&wait_ms=500", "&wait=final&wait_ms=1500"
+
     def __init__(self, net: Net, gateways: list[Server], gap_s: float, trusts: bool = False, **more: int) -> None:
         super().__init__(net, gateways[0].chain, gap_s, **more)
         self.gateways, self.trusts = list(gateways), trusts
@@ -138,7 +140,7 @@ class Poster(Team):
     def fail_over(self) -> None:
         with self.lock:
             self.refusals = 0
-            if len(self.gateways) > 1:
+            if not self.trusts:
                 self.gateways.append(self.gateways.pop(0))
                 self.post_all_again()
 
@@ -191,7 +193,8 @@ class Poster(Team):
             prepared, bundle = self.prepare(gateway, piece, parent, bundle)
             if prepared["status"] != 200:
                 return prepared
-        path = f"/v1/chains/{self.chain}/blocks?parent={parent}"
+        wait = "" if self.waiting else self.rng.choice(self.WAITS)
+        path = f"/v1/chains/{self.chain}/blocks?parent={parent}{wait}"
         return self.ask(gateway, path, bundle, chain=self.chain, work=piece.work, recipe=piece.recipe, parent=parent)
 
     def prepare(self, gateway: Server, piece: Piece, parent: str, content: bytes) -> tuple[Any, bytes]:
