@@ -1,5 +1,7 @@
 """Short cases for what the acts of crossed_acts.py have found. cases.py runs them."""
 
+import json
+
 import changes
 from acts import each, submit
 from kept_mail_cases import change_validators
@@ -59,3 +61,21 @@ def loser_before_a_revival(net: Net) -> bool:
         denied += [it for it in at_once(lambda it: settled_answer(net, *it), asked, 4) if it["status"] != 200]
     print(len(denied), [(it["at"], it["path"][11:19], it["status"]) for it in denied[:20]])
     return not denied
+
+
+@case("landing", open_bug=2642)
+def links_after_a_restart(net: Net) -> bool:
+    """A later epoch's proofs that a gateway reads from its own disk still verify with the first genesis (P109)."""
+    net.n = 4
+    net.found(pace_ms=40)
+    net.register("a")
+    gateway, post = net.gateway("a"), "/v1/chains/a/blocks?wait=final"
+    change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2)
+    blocks = [until("it is final", lambda: net.ask(gateway, post, b"\0\0")["got"].get("id")) for _ in range(3)]
+    assert settled_answer(net, gateway, "/v1/chains/a/final/3")["got"]["links"]
+    gateway.kill(), gateway.start(), gateway.whole()
+    for path in (f"/v1/blocks/{blocks[0]}/proof", "/v1/chains/a/final/2", "/v1/chains/a/final/3"):
+        (net.folder / "proof.json").write_text(json.dumps(settled_answer(net, gateway, path)["got"]))
+        if net.cli("verify", "proof.json")["code"]:
+            return False
+    return True
