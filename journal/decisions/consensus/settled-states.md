@@ -27,3 +27,4 @@ It already counted among the faulty ([bug 12](../../bugs/bug-12-old-disks.md)). 
 **What we missed.** A review found that no old disk is needed. Liars can claim to be fenced, so that a few wiped validators vote without a nonce, and skip a view for which they have sent intents ([2561](../../bugs/bug-2561-a-wiped-intent.md)).
 
 **The tests** are in `testing/sim/tests/sim/settling.rs`. The simulator's checker holds every honest share to a quorum of intents.
+When we let any view that is over settle its block, a height had two states, and the checker saw an early share. No test has liars who hold public shares.

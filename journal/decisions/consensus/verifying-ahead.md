@@ -24,5 +24,8 @@ With small blocks among 500, the stages from saving to the draw fell from 1235 t
 
 **Our wrong guess** was that more collectors would shorten a round. Each still reads a quorum's votes.
 
+**One slow test failed on the way.** With these changes on an earlier commit, backers in `on_slower_machines_every_chain_is_served_in_time_and_is_free_soon_after` refused blocks for 16 s, where it allows 15.
+It passes on the merged code, with no change for its sake. We did not find the cause, so it has little room.
+
 **Not built.** Voters could verify a relay block on two threads, for a calculated 5 to 20 ms. Sending entries to all voters ahead would cost 600 messages for each.
 Syncs were shared already: each store's writer takes whatever has queued up, and a block's sync runs beside its vote's.
