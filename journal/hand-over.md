@@ -54,7 +54,7 @@ Two models that wrote none of the code attacked the new rules, on four real vali
 1. The losses and wrong answers in the known issues, before any speed work. First the nine above, each with a test, and the queue that two orders have overtaken before a handover: `relay/src/change/old_record.rs` keeps only one set of replaced rules, and nothing stops such a change.
 2. Make the ten milder tests strict again.
 3. Run the long tier, `forty_of_a_hundred`, the planted bugs and the real proxies. Signed words pass through proxies that no test has tried since.
-4. Switch the gateway to the core: [the list](decisions/gateway/pure-core.md#what-the-switch-needs). The core lets a post use a look that is 250 ms old, which is weaker than today's 200. Settle that first.
+4. Switch the gateway to the core: [the list](decisions/gateway/pure-core.md). The core lets a post use a look that is 250 ms old, which is weaker than today's 200. Settle that first.
 5. Signed words cost a gateway a calculated 24 ms for each look among 600. Measure it.
 6. Copy the genesis, `Allowance` and the relay header into `frozen` before changing them.
 
