@@ -71,7 +71,8 @@ fn a_low_ticket_checks_at_once_and_tells_each_collector_each_thing_once() {
     assert!(assignments.drawn(0).is_some());
     assert_eq!(told(&mut h, &mut assignments), NOBODY);
     h.record(DRAWN.block(0).id, Verdict::Valid);
-    assert_eq!(told(&mut h, &mut assignments), [vec![], team]);
+    let with_backers = sorted(&[&team[..], &DRAWN.block(0).backers].concat());
+    assert_eq!(told(&mut h, &mut assignments), [vec![], with_backers]);
     assert_eq!(told(&mut h, &mut assignments), NOBODY);
 }
 
@@ -294,13 +295,52 @@ fn an_overdue_block_is_checked_by_validators_whom_no_secret_gives_away() {
         let volunteers = !is_overloaded && !is_stalled;
         assert_eq!(assignments.unmet().count(), usize::from(volunteers));
         h.record(block.id, Verdict::Valid);
-        assert_eq!(told(&mut h, &mut assignments)[1].len(), 3 * usize::from(volunteers));
+        assert_eq!(told(&mut h, &mut assignments)[1].len(), 5 * usize::from(volunteers));
+    }
+}
+
+#[test]
+fn a_backer_adds_approvals_up_and_calls_nobody() {
+    let (mut h, mut collecting) = collector(DRAWN.block(0).backers[0]);
+    let approvers = DRAWN.approvers(0, DRAWN.everyone()).unwrap();
+    approve(&mut h, &mut collecting, &approvers[1..]);
+    h.pass(60_000);
+    approve(&mut h, &mut collecting, &[]);
+    assert!(h.sent().is_empty());
+    approve(&mut h, &mut collecting, &approvers[..1]);
+    assert_eq!(h.submitted(), [DRAWN.certificate(0)]);
+}
+
+#[test]
+fn only_a_cheap_block_is_checked_ahead_of_its_call_and_only_on_a_quiet_distant_machine() {
+    let (first, block) = (bounds(0).0, DRAWN.block(0));
+    let cheap = lattice_policy::Config {
+        eager_bytes: block.header.body.bundle_bytes as usize,
+        eager_run_ms: super::assignments::run_ms(&block).into(),
+        ..Default::default()
+    };
+    type Change = fn(&mut Harness, &mut lattice_policy::Config);
+    let changes: [Change; 6] = [
+        |_, _| {},
+        |_, policy| policy.eager_percent = 100,
+        |_, policy| policy.eager_bytes -= 1,
+        |_, policy| policy.eager_run_ms -= 1,
+        |h, _| h.ctx.overload.on_sign(crate::context::Context::START_MS),
+        |h, _| h.ctx.link.whole.came(1, crate::context::Context::START_MS),
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        let (mut h, mut policy) = (checker(first, first + 3), cheap.clone());
+        change(&mut h, &mut policy);
+        h.facts().policy = policy.into();
+        let mut assignments = Assignments::default();
+        told(&mut h, &mut assignments);
+        assert_eq!(assignments.unmet().count(), usize::from(number == 0), "change {number}");
     }
 }
 
 #[test]
 fn a_validator_that_is_no_candidate_collects_nothing() {
-    let near = [candidates(0), candidates(1)].concat();
+    let near = [candidates(0), candidates(1), DRAWN.block(0).backers.into()].concat();
     let (mut h, mut collecting) = collector(DRAWN.everyone().find(|v| !near.contains(v)).unwrap());
     approve(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
     assert_eq!(h.submitted(), []);

@@ -175,7 +175,7 @@ fn a_dispute_on_a_proven_block_runs_and_disables_its_accuser() {
     .unwrap();
 }
 
-/// The accusation's relay block is notarized, and nobody hears that it is final.
+/// The accusation's relay block is notarized, and nobody hears that it is settled or final.
 #[test]
 fn an_accusation_that_was_only_voted_for_stops_the_proof() {
     use lattice_consensus::wire::{About, EngineMessage, Kind};
@@ -186,6 +186,7 @@ fn an_accusation_that_was_only_voted_for_stops_the_proof() {
         ask(world, id, &[]).await;
         world.net().surrender(|packet| {
             let about = match (packet.lane, EngineMessage::decode(&packet.bytes)) {
+                (Lane::Engine, Some(EngineMessage::Intent { .. })) => return Fate::Hold,
                 (Lane::Engine, Some(EngineMessage::Vote { vote, .. })) => About::read(&vote),
                 (Lane::Duty, _) if !matches!(decode(&packet.bytes), Ok(Message::QuickVote(_))) => {
                     return Fate::Lose;
