@@ -124,7 +124,7 @@ groups:
           summary: "{{ $labels.instance }}: It lacks mailboxes or inherited proofs, or lacks chunks and is restoring none. Replace no other disk yet."
 
       - alert: LatticeDamagedRecords
-        expr: lattice_chunks_shelf_damaged_total > 0 or lattice_archive_shelf_damaged_total > 0 or lattice_verdicts_shelf_damaged_total > 0 or lattice_records_shelf_damaged_total > 0 or lattice_log_engine_skipped_views_shelf_damaged_total > 0 or lattice_log_archive_store_shelf_damaged_total > 0
+        expr: lattice_chunks_shelf_damaged_total > 0 or lattice_archive_shelf_damaged_total > 0 or lattice_verdicts_shelf_damaged_total > 0 or lattice_votes_shelf_damaged_total > 0 or lattice_records_shelf_damaged_total > 0 or lattice_log_engine_skipped_views_shelf_damaged_total > 0 or lattice_log_archive_store_shelf_damaged_total > 0
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }}: Records failed their checksums since it started. Check the disk."
