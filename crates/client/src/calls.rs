@@ -1,6 +1,6 @@
 //! What an edge of the [producer's core](lattice_producer) needs for its deliveries and runs.
 
-use crate::{Client, Code, Error, RunError, Runner, Work, wire::ChainInfo};
+use crate::{Client, Code, Error, RunError, Runner, Sign, Work, wire::ChainInfo};
 use lattice_http::pass::{Pass, SignedPass};
 use lattice_mail::Opened;
 use lattice_producer::{
@@ -32,7 +32,7 @@ impl Client {
         key: &SigningKey,
         Call { block, to, .. }: Call,
         request: Request,
-        heard: impl Fn(),
+        heard: impl Fn(Sign),
     ) -> Result<Option<Outcome>, Error> {
         let pass = || Some(SignedPass::new(self.validator_set(), key, Pass { block, backer: to }));
         Ok(match request {
@@ -55,6 +55,7 @@ impl Client {
                 let refusal = self.post(to, "/v1/candidates", &candidate).await.err();
                 refusal.and_then(|it| it.code()).map(Outcome::Spurned)
             }
+            Request::Quick => Some(Outcome::Proven(self.wait_quick_proof(to, block).await)),
             Request::Withdraw => None,
         })
     }

@@ -23,6 +23,14 @@ use tokio::time::{sleep, timeout};
 
 const PIECE_BYTES: usize = 128 << 10;
 
+/// What a backer lets its producer know while it works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    Alive,
+    /// As [`Event::Alone`](crate::machine::Event::Alone).
+    Alone,
+}
+
 fn credentials(header: &SignedHeader, pass: Option<SignedPass>) -> (String, String) {
     (hex::encode(encode(header)), pass.map(|pass| hex::encode(encode(&pass))).unwrap_or_default())
 }
@@ -39,7 +47,7 @@ impl Client {
         backers: &[ValidatorIndex],
         bundle: Bytes,
     ) -> Result<Candidate, Error> {
-        self.hand_in_watched(to, header, None, backers, bundle, || ()).await
+        self.hand_in_watched(to, header, None, backers, bundle, |_| ()).await
     }
 
     /// Whether the proxies of a third and one turn this bundle away. Backers are too few to tell in a
@@ -68,7 +76,7 @@ impl Client {
         pass: Option<SignedPass>,
         backers: &[ValidatorIndex],
         bundle: Bytes,
-        heard: impl Fn(),
+        heard: impl Fn(Sign),
     ) -> Result<Candidate, Error> {
         let (chain, config) = (&header.body.chain, &self.0.config);
         let _under_way = self.0.hand_ins.clone();
@@ -88,7 +96,7 @@ impl Client {
                     else {
                         return Ok(None);
                     };
-                    self.outcome(self.judge(to, response).await?, &mut signature, &heard)
+                    self.outcome(self.judge(to, response).await?, (header, &mut signature), &heard)
                         .await
                         .map(Some)
                 };
@@ -107,7 +115,7 @@ impl Client {
                 request.header(RUN_NONCE_HEADER, nonce.to_string())
             };
             let response = self.send_cold(to, (request, nonce), &bundle, &heard).await?;
-            self.outcome(response, &mut signature, &heard).await
+            self.outcome(response, (header, &mut signature), &heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
         let outcome = match timeout(config.transfer_time, attempt).await.unwrap_or_else(late) {
@@ -132,7 +140,7 @@ impl Client {
         to: ValidatorIndex,
         (request, nonce): (impl Fn(&str) -> RequestBuilder, Digest),
         bundle: &Bytes,
-        heard: impl Fn(),
+        heard: impl Fn(Sign),
     ) -> Result<Response, Error> {
         let step = async |name: &str, body: Bytes| match self
             .upload(to, request(name), body.clone())
@@ -206,13 +214,17 @@ impl Client {
     }
 
     /// A backer sends no heartbeats while a bundle is on its way, so it is asked for them.
-    async fn take_pulse(&self, of: ValidatorIndex, heard: impl Fn()) -> Result<Infallible, Error> {
+    async fn take_pulse(
+        &self,
+        of: ValidatorIndex,
+        heard: impl Fn(Sign),
+    ) -> Result<Infallible, Error> {
         let beat = || async {
             sleep(HEARTBEAT).await;
             self.get_bytes(of, "/healthz", MAX_LINE_BYTES, self.0.config.transfer_time).await
         };
         loop {
-            heard();
+            heard(Sign::Alive);
             self.unless_silent(async { while beat().await.is_err() {} }).await?;
         }
     }
@@ -243,15 +255,23 @@ impl Client {
     async fn outcome(
         &self,
         mut response: Response,
-        signed: &mut Option<Signature>,
-        heard: impl Fn(),
+        (header, signed): (&SignedHeader, &mut Option<Signature>),
+        heard: impl Fn(Sign),
     ) -> Result<Candidate, Error> {
-        let mut buffer = BytesMut::new();
+        let (mut buffer, mut is_alone) = (BytesMut::new(), false);
         loop {
-            heard();
+            heard(Sign::Alive);
             while let Some(end) = buffer.iter().position(|&byte| byte == b'\n') {
                 let ending = match parse(&buffer.split_to(end + 1))? {
                     HandInStep::Working => continue,
+                    HandInStep::Alone(_) if is_alone => continue,
+                    HandInStep::Alone(saved) => {
+                        let (set, saving) = (self.validator_set().clone(), header.saving());
+                        blocking(move || saved.check(&set, &saving)).await.map_err(Error::lie)?;
+                        is_alone = true;
+                        heard(Sign::Alone);
+                        continue;
+                    }
                     HandInStep::Saved(saved) => Ok(*saved),
                     HandInStep::Declined(problem) => Err(Error::said(problem)),
                     HandInStep::Overrun { detail, signature } => {

@@ -52,6 +52,7 @@ pub use chain_updates::Basis;
 pub use connections::connections;
 pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, chunk_root_among, describes};
+pub use hand_in::Sign;
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use lattice_producer::{
     begins_a_line, chosen,

@@ -77,6 +77,11 @@ impl Gateway {
             proof.filter(|it| it.genesis == epoch.hash()).map(|it| it.header.tip())
         };
         crate::moves::recall(&client, &home).await;
+        for (_, proof) in
+            shared.state.borrow().core.quick_proofs().filter(|it| it.1.genesis == epoch.hash())
+        {
+            client.memory().send_modify(|it| _ = it.note_quick(&shared.chain, proof.header.tip()));
+        }
         let guard = Guard::recall(&client, &home, &shared.chain, own).await;
         let questions = Questions::new(client.apart());
         Arc::new(Self { client, questions, guard, home, next: Default::default(), shared })

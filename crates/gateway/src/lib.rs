@@ -20,6 +20,7 @@ mod posts;
 mod proofs;
 mod questions;
 mod queue;
+mod quick;
 mod reads;
 mod retire;
 mod rollback;

@@ -192,7 +192,7 @@ impl Gateway {
         limit: Duration,
     ) -> BlockStatus {
         tokio::select! {
-            _ = self.until(limit, |state| !state.is_before(block.id, stage)) => {}
+            _ = self.until(limit, |state| !state.awaits(block.id, stage)) => {}
             () = self.obstructed(block.number) => {}
         }
         let later = self

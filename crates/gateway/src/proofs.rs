@@ -72,6 +72,7 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Proof, Problem> {
         if *name == self.chain {
+            let wait = self.patience_for(number, wait);
             let is_final = self.until(wait, |state| state.core.final_number() >= number).await;
             if !is_final && care != Care::Current && self.is_moving() {
                 return Err(not_final(number));

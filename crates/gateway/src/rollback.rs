@@ -16,6 +16,7 @@ use tokio::{
 const FILE: &str = "proven";
 /// A revival takes its chain's tip from this.
 const PROOF_FILE: &str = "final-proof";
+const QUICK_PROOF_FILE: &str = "quick-proof";
 /// Between two writes that no reader waits for.
 const WRITE_PAUSE: Duration = Duration::from_secs(1);
 /// Restored validators can make a block final within a second of their start.
@@ -31,6 +32,10 @@ pub(super) struct Guard {
     written: Mutex<BTreeMap<ChainName, Tip>>,
 }
 
+fn final_tips(Memory { tips, quick, .. }: &Memory) -> BTreeMap<ChainName, Tip> {
+    tips.iter().chain(quick).map(|(chain, tip)| (chain.clone(), *tip)).collect()
+}
+
 impl Guard {
     /// Gives `client` what an earlier run had proven. `own` is its chain's newest final block on disk.
     pub async fn recall(
@@ -43,10 +48,11 @@ impl Guard {
         let read = move || serde_json::from_slice(unsealed(&std::fs::read(path).ok()?)?).ok();
         let kept: Option<(Digest, Memory)> = blocking(read).await;
         let kept = kept.filter(|(genesis, _)| *genesis == client.validator_set().hash());
-        let Memory { tips, seal, .. } = kept.map(|it| it.1).unwrap_or_default();
+        let Memory { tips, quick, seal, .. } = kept.map(|it| it.1).unwrap_or_default();
         client.memory().send_modify(|memory| {
             let all = tips.iter().chain(own.iter().map(|tip| (chain, tip)));
             all.for_each(|(chain, tip)| _ = memory.note_tip(chain, *tip));
+            quick.iter().for_each(|(chain, tip)| _ = memory.note_quick(chain, *tip));
             seal.iter().for_each(|seal| memory.note_seal(seal));
         });
         Self { unconfirmed: watch::Sender::new(seal), written: Mutex::new(tips) }
@@ -87,9 +93,10 @@ impl Gateway {
     }
 
     async fn keep_writing(&self) {
-        let mut proven = 0;
+        let (mut proven, mut quick) = (0, 0);
         loop {
-            self.write_down(|written, memory| *written != memory.tips).await;
+            self.write_down(|written, memory| *written != final_tips(memory)).await;
+            quick = self.write_quick_proof(quick).await.unwrap_or(quick);
             proven = self.write_proof(proven).await.unwrap_or(proven);
             sleep(WRITE_PAUSE).await;
         }
@@ -104,6 +111,14 @@ impl Gateway {
         self.on_disk(move |disk| disk.write(&path, &json)).await.ok().map(|()| number)
     }
 
+    /// The same for a block whose ruling has not come.
+    async fn write_quick_proof(&self, after: u64) -> Option<u64> {
+        let newest = self.state.borrow().core.quick_proofs().next().map(|it| it.1.clone());
+        let proof = newest.filter(|it| it.header.number > after)?;
+        let (path, json) = (self.home.join(QUICK_PROOF_FILE), serde_json::to_vec(&proof).ok()?);
+        self.on_disk(move |disk| disk.write(&path, &json)).await.ok().map(|()| proof.header.number)
+    }
+
     /// A failing disk shows elsewhere, and must not stop reads.
     async fn write_down(&self, is_due: impl Fn(&BTreeMap<ChainName, Tip>, &Memory) -> bool) {
         let mut written = self.guard.written.lock().await;
@@ -112,7 +127,7 @@ impl Gateway {
         let json = serde_json::to_vec(&(self.client.validator_set().hash(), &memory));
         let (path, json) = (self.home.join(FILE), json.expect("it is plain data"));
         if self.on_disk(move |disk| disk.write(&path, &json)).await.is_ok() {
-            *written = memory.tips;
+            *written = final_tips(&memory);
         }
     }
 

@@ -22,8 +22,8 @@ use lattice_http::{
     wire::{BlockStatus, Stage},
 };
 use lattice_producer::{Bundle, Post, Wishes, in_doubt};
-use lattice_protocol::{BlockId, ChainName, Head, MAX_BUNDLE_BYTES, PartCount};
-use serde::Deserialize;
+use lattice_protocol::{AnyProof, BlockId, ChainName, Head, MAX_BUNDLE_BYTES, PartCount};
+use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU32,
     sync::Arc,
@@ -107,6 +107,11 @@ struct Options {
     wait: Option<Awaited>,
     /// Give up waiting, with 202, after this long. By default a minute.
     wait_ms: Option<u64>,
+    /// Give a final block's status its first finality proof, of either kind, as the member `proof`.
+    // It saves a request for each block. It is off because it doubles the answer's length. Turn it on
+    // wherever the proof is verified. See `journal/decisions/reads/quick-proofs-for-clients.md`.
+    #[serde(default)]
+    proof: bool,
     /// By default, the last block handed in that is still alive. Name it to retry safely.
     parent: Option<BlockId>,
     /// The block's new head. By default, the gateway runs the rules to find it.
@@ -127,21 +132,33 @@ struct Options {
     current: Option<bool>,
 }
 
+/// A post's status.
+#[derive(Serialize, ToSchema)]
+#[schema(as = PostStatus)]
+struct Answer {
+    #[serde(flatten)]
+    status: BlockStatus,
+    /// With `proof=true`, if the block is final. It is left out if no proof can be had just now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    proof: Option<AnyProof>,
+}
+
 /// Hands in a block. It is on the gateway's disk before the answer.
 #[utoipa::path(post, path = "/v1/chains/{name}/blocks",
     params(("name" = ChainName, Path), Options),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses(
-        (status = 200, description = "Accepted, and as far as was waited for", body = BlockStatus),
-        (status = 202, description = "Accepted, but the wait ran out", body = BlockStatus)))]
+        (status = 200, description = "Accepted, and as far as was waited for", body = Answer),
+        (status = 202, description = "Accepted, but the wait ran out", body = Answer)))]
 async fn post_block(
     State(gateway): State<Arc<Gateway>>,
     Path(name): Path<ChainName>,
     Query(options): Query<Options>,
     Extension(connection): Extension<Connection>,
     body: Body,
-) -> Result<(StatusCode, Json<BlockStatus>), Problem> {
+) -> Result<(StatusCode, Json<Answer>), Problem> {
     let gateway = gateway.serving(&name)?;
     let unread = |problem| gateway.unread(problem, options.parent);
     let waiting = Arc::new(gateway.limits.waits.take(1).map_err(unread)?);
@@ -193,8 +210,14 @@ async fn post_block(
             gateway.reached(&status, awaited, end.saturating_duration_since(Instant::now()));
         status = waiting.hold(reached).await.unwrap_or(status);
     }
-    let status = gateway.with_place_in_queue(Gateway::verdict(&post, asked, status)?);
-    Ok((if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(status)))
+    let status = Gateway::verdict(&post, asked, gateway.with_quick_proof(status))?;
+    let code = if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let proof = if options.proof {
+        waiting.hold(gateway.proof_for(&status)).await.ok().flatten()
+    } else {
+        None
+    };
+    Ok((code, Json(Answer { status: gateway.with_place_in_queue(status), proof })))
 }
 
 impl From<Awaited> for Stage {

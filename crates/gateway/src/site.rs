@@ -9,7 +9,9 @@ use lattice_http::{
     server::{Caller, Hint, Reads},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules};
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Header, Proof, QuickProof, RulesInfo, TimedRules,
+};
 use std::{sync::Arc, time::Duration};
 
 /// `status`, for a caller that has `asked` about it under this id or an earlier one.
@@ -54,6 +56,10 @@ impl Reads for Newest {
             it.or_told(it.kept_proof(id).await, it.ruling(id, wait)).await
         };
         self.0.across(read).await
+    }
+
+    async fn quick_proof(&self, id: BlockId) -> QuickProof {
+        self.0.across(|it| async move { it.wait_quick_proof(it.present_id(id)).await }).await
     }
 
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {

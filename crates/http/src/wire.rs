@@ -382,12 +382,15 @@ pub struct RelayEntry {
     pub header: RelayHeader,
 }
 
-/// One line of a backer's answer to a hand-in. The last is any but `working`.
+/// One line of a backer's answer to a hand-in. The last is any but `working` and `alone`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum HandInStep {
     /// A heartbeat.
     Working,
+    /// A heartbeat, once it has signed the block and has this certificate, and no other backer has signed.
+    #[schema(value_type = Object)]
+    Alone(Box<lattice_protocol::SavedCertificate>),
     #[schema(value_type = Object)]
     Saved(Box<Candidate>),
     Declined(Problem),

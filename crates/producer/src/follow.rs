@@ -30,6 +30,10 @@ impl Producer {
                 self.note_strays(headers);
                 return self.keep_answer(ask, Ok(Answer::Recent));
             }
+            (Ask::Final(_), Ok(Answer::Proof(proof))) if self.quick.contradict(&proof) => {
+                let why = Code::Unavailable.because("another block has a quick proof");
+                return self.keep_answer(ask, Err(why));
+            }
             (Ask::Final(_), Ok(Answer::Proof(proof))) => self.view.add_proof(proof),
             (Ask::Final(number), Err(why)) if why.code == Code::Expired => {
                 self.view.add_expired(number)

@@ -15,6 +15,7 @@ mod log;
 pub mod mail;
 mod path;
 mod queue;
+mod quick;
 mod record;
 pub mod recover;
 mod sign;
@@ -32,7 +33,7 @@ pub use terms::chosen;
 pub use view::{Moment, Proven, begins_a_line};
 
 use admit::{Arrival, Spent};
-use deliver::{Config, Deliveries};
+use deliver::{Config, Deliveries, Outcome};
 use lattice_mail::Senders;
 use lattice_protocol::{ChainName, SigningKey};
 use log::{Log, Written};
@@ -57,6 +58,7 @@ pub struct Producer {
     horizon: u64,
     queue: Queue,
     view: View,
+    quick: quick::QuickProofs,
     looks: Looks,
     spent: Spent,
     path: Path,
@@ -105,6 +107,7 @@ impl Producer {
             horizon: 0,
             queue: Queue::default(),
             view: View::default(),
+            quick: Default::default(),
             looks: Looks::default(),
             spent: Spent::default(),
             path: Path::default(),
@@ -134,6 +137,7 @@ impl Producer {
                 let again_ms = |failures| may_pass.then(|| now_ms + self.config.pause_ms(failures));
                 self.jobs.answer(&job, output, again_ms);
             }
+            Event::Called(_, Outcome::Proven(proof)) => self.note_quick_proof(proof),
             Event::Called(call, outcome) => {
                 if !self.note_outcome(call, outcome) {
                     return;
@@ -188,6 +192,7 @@ impl Producer {
         if let Some(proven) = self.view.proven().cloned() {
             self.forget(&proven);
         }
+        self.forget_quick_proofs();
         let (look, look_ms) = self.looks.sweep(self.now);
         let (asks, ask_ms) = self.asks.sweep(self.now.ms());
         let (jobs, job_ms) = self.jobs.sweep(self.now.ms());
@@ -215,6 +220,7 @@ impl Producer {
             }
             Record::Dropped { post, turn, cause } => self.queue.add_drop(post, turn, cause),
             Record::Final(proof) => self.view.add_proof(proof),
+            Record::Quick(proof) => self.quick.add(proof, written),
             Record::Recovered { epoch } => self.note_recovered(epoch),
             Record::Lacks(key) => self.note_lacking(key),
             Record::GivenUp(key) => self.note_given_up(key),

@@ -4,7 +4,9 @@
 use crate::mail::Fact;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use lattice_protocol::{Digest, Head, Header, Line, Mail, PartCount, Proof, RulingKind};
+use lattice_protocol::{
+    Digest, Head, Header, Line, Mail, PartCount, Proof, QuickProof, RulingKind,
+};
 use std::{cmp::Ordering, fmt, ops::Range};
 
 /// The version of the records' keys and bytes.
@@ -164,6 +166,8 @@ pub enum Record {
     /// An operator has let another post take its place.
     GivenUp(Key),
     Mail(Fact),
+    /// Its team may have been told that the block is final.
+    Quick(QuickProof),
 }
 
 const BUNDLE: u8 = 0;
@@ -224,6 +228,7 @@ impl Record {
             Self::Recovered { epoch } => Key::new(4, 0, epoch),
             Self::Lacks(key) => Key::new(5, key.number(), key),
             Self::GivenUp(key) => Key::new(6, key.number(), key),
+            Self::Quick(proof) => Key::new(7, proof.header.number, &()),
             Self::Mail(fact) => fact.key(),
         }
     }
@@ -238,6 +243,7 @@ impl Record {
             Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
             Self::Recovered { .. } => u64::MAX,
             Self::Lacks(key) | Self::GivenUp(key) => key.number().saturating_add(REMEMBERED),
+            Self::Quick(proof) => proof.header.number,
             Self::Mail(fact) => fact.kept_until(),
         }
     }

@@ -85,7 +85,9 @@ impl QuickVotes {
 
 /// A finality proof that is the sum of a quorum's quick votes. The block's [`Proof`] follows it, and
 /// only that can be anchored in a later epoch, or carry messages.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct QuickProof {
     /// It differs from every version of a [`Proof`].

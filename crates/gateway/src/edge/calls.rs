@@ -1,7 +1,7 @@
 //! The core's requests to backers, and what is said of a block that gets nowhere.
 
 use crate::{Gateway, State};
-use lattice_client::Error;
+use lattice_client::{Error, Sign};
 use lattice_http::{Code, wire::Stage};
 use lattice_producer::{
     Event,
@@ -74,6 +74,13 @@ impl Gateway {
                     }
                 });
             }
+            Request::Quick => drop(tasks.spawn(async move {
+                let is_over = |state: &State| !state.awaits(call.block, Stage::Final);
+                tokio::select! {
+                    () = self.carry(call, request) => {}
+                    _ = self.until(Duration::MAX, is_over) => {}
+                }
+            })),
             _ => drop(tasks.spawn(async move { self.carry(call, request).await })),
         }
     }
@@ -84,9 +91,15 @@ impl Gateway {
             Request::HandIn { header, bundle, .. } => Some((header.clone(), bundle.clone())),
             _ => None,
         };
-        let heard = || self.tell(Event::Called(call, Outcome::Heard));
+        let heard = |sign| {
+            self.tell(Event::Called(
+                call,
+                if sign == Sign::Alone { Outcome::Alone } else { Outcome::Heard },
+            ));
+        };
         let answer = match call.epoch == self.client.validator_set().epoch() {
             true => Box::pin(self.client.call(&self.key, call, request, heard)).await,
+            false if matches!(request, Request::Quick) => return,
             false => Err(Code::Moved.because("its epoch is over").into()),
         };
         let error = match answer {

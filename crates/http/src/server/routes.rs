@@ -24,7 +24,7 @@ use axum::{
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use lattice_protocol::{
-    ArrivedTip, BlockId, ChainName, Digest, Header, Proof, RulesInfo, TimedRules,
+    ArrivedTip, BlockId, ChainName, Digest, Header, Proof, QuickProof, RulesInfo, TimedRules,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -50,6 +50,10 @@ pub trait Reads: Send + Sync + 'static {
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem>;
     /// The proof that the block is final, invalid or orphaned.
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
+    /// It never ends if this server gets none for the block.
+    async fn quick_proof(&self, _: BlockId) -> QuickProof {
+        std::future::pending().await
+    }
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
     /// A chain's schedule as the server has last heard it. It is asked for several times a second.
     async fn schedule(&self, name: &ChainName) -> Result<Vec<RulesInfo>, Problem> {
@@ -208,7 +212,7 @@ impl Site {
         metrics,
         schema
     ),
-    components(schemas(Problem))
+    components(schemas(Problem, QuickProof))
 )]
 struct Shared;
 
@@ -323,19 +327,34 @@ async fn bundle(
     send(&site.limits, wanted.of(&site, id, bundle).await?)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Kind {
+    /// A quick proof will do. A gateway has those of its own blocks, until their rulings come.
+    // It ends a wait about 0.4 s sooner. It is off because verifiers of earlier releases cannot read
+    // that proof, and no later genesis takes it. See `journal/decisions/reads/quick-proofs-for-clients.md`.
+    #[serde(default)]
+    quick: bool,
+}
+
 /// A block's finality proof, for `lattice verify`.
-#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since, Anchoring),
-    responses((status = 200, description = "Its proof", body = Proof)))]
+#[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since, Anchoring, Kind),
+    responses((status = 200, description = "Its proof. With `quick`, it may be a `QuickProof`", body = Proof)))]
 async fn proof(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
     (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
+    Query(Kind { quick }): Query<Kind>,
     meter: Option<Extension<Meter>>,
-) -> Result<Json<Proof>, Problem> {
-    let ruling = site.ruling(Subject::Block(id), (wait.time(), hint)).await?;
-    site.anchored(only_final(ruling)?, (since, anchoring), meter).await
+) -> Result<Response, Problem> {
+    let ruling = tokio::select! {
+        biased;
+        proof = site.reads.quick_proof(id), if quick => return Ok(Json(proof).into_response()),
+        ruling = site.ruling(Subject::Block(id), (wait.time(), hint)) => ruling?,
+    };
+    Ok(site.anchored(only_final(ruling)?, (since, anchoring), meter).await?.into_response())
 }
 
 /// The proof of a block's end: final, invalid, orphaned or lapsed.

@@ -22,11 +22,11 @@ use lattice_http::{
     wire::{ASK_BYTES, HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER, UNBUFFERED},
 };
 use lattice_protocol::{
-    BlockId, Candidate, ChainUpdate, Digest, Entry, PublicKey, Signature, SignedChainUpdate,
-    SignedHeader, ValidatorIndex, decode,
+    BlockId, Candidate, ChainUpdate, Digest, Entry, PublicKey, Saving, Signature,
+    SignedChainUpdate, SignedHeader, ValidatorIndex, decode,
 };
 use lattice_relay::{Chain, Standing};
-use lattice_validator::{Declined, HandIn};
+use lattice_validator::{Declined, HandIn, Handle};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -193,6 +193,7 @@ async fn answer(
         place.waiting.hold(receive_on(&place.upload, body, ASK_BYTES)).await??;
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
+    let (validator, saving) = (api.validator.clone(), header.saving());
     let (work, reading) = begin(api, header, backers, place, (body, nonce));
     if step == Some(Step::Send) {
         _ = reading.await;
@@ -200,7 +201,9 @@ async fn answer(
             sleep(PROXY_PAUSE).await;
         }
     }
-    let lines = Body::from_stream(stream::unfold(Some(work), next_line));
+    let lines = Body::from_stream(stream::unfold(Some(work), move |work| {
+        next_line(work, validator.clone(), saving)
+    }));
     Ok(([("content-type", "application/x-ndjson"), UNBUFFERED], lines).into_response())
 }
 
@@ -308,10 +311,18 @@ async fn screen(
 
 type Work = JoinHandle<HandInStep>;
 
-async fn next_line(work: Option<Work>) -> Option<(Result<Bytes, Infallible>, Option<Work>)> {
+async fn next_line(
+    work: Option<Work>,
+    validator: Handle,
+    saving: Saving,
+) -> Option<(Result<Bytes, Infallible>, Option<Work>)> {
     let mut work = work?;
     let (step, work) = match timeout(HEARTBEAT, &mut work).await {
-        Err(_) => (HandInStep::Working, Some(work)),
+        Err(_) => {
+            // A busy event loop must not make the backer seem silent.
+            let alone = timeout(HEARTBEAT / 5, validator.saved_alone(saving)).await.ok().flatten();
+            (alone.map_or(HandInStep::Working, |it| HandInStep::Alone(it.into())), Some(work))
+        }
         Ok(Ok(last)) => (last, None),
         Ok(Err(error)) => (HandInStep::Declined(Code::Internal.because(error)), None),
     };

@@ -13,6 +13,8 @@ pub struct Config {
     pub backers_at_work: usize,
     /// Backers brought in each time that a block is overdue.
     pub backers_added: usize,
+    /// Backers brought in for one who is alone. With a third lying, all of them fail once in 27.
+    pub partners_added: usize,
     /// How many validators are offered a saved block at a time.
     pub offered_to: usize,
     /// Pauses begin at this length, and double.
@@ -59,6 +61,7 @@ impl Default for Config {
         Self {
             backers_at_work: 3,
             backers_added: 2,
+            partners_added: 3,
             offered_to: 3,
             first_pause_ms: 250,
             longest_pause_ms: 4000,

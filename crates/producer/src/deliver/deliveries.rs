@@ -104,9 +104,23 @@ impl Producer {
                 }
             };
         }
+        self.ask_for_quick_proofs(included);
         let wakes =
             self.deliveries.all.values().map(|it| it.began_ms.saturating_add(it.machine.wake_ms()));
         self.wake_ms = wakes.fold(self.wake_ms, u64::min);
+    }
+
+    /// From a block's certificate on, which is long before its checks end.
+    fn ask_for_quick_proofs(&mut self, included: u64) {
+        let Deliveries { epoch, all, .. } = &mut self.deliveries;
+        for (&number, delivery) in all {
+            let is_saved = delivery.candidate.is_some() || number <= included;
+            if is_saved && crate::quick::is_of_use(&delivery.header.body) {
+                let (epoch, block) = (*epoch, delivery.block);
+                let ask = |to| Action::Call(Call { epoch, number, block, to }, Request::Quick);
+                self.actions.extend(delivery.unasked_backers().map(ask));
+            }
+        }
     }
 
     /// Ends those whose blocks are final, or are neither included nor offered.

@@ -6,7 +6,7 @@ use super::{
     machine::{Backlog, Event, Machine, State},
 };
 use lattice_http::{Code, Problem};
-use lattice_protocol::{BlockId, Candidate, SignedHeader, ValidatorIndex};
+use lattice_protocol::{BlockId, Candidate, QuickProof, SignedHeader, ValidatorIndex};
 use std::{collections::BTreeMap, time::Duration};
 
 /// A busy neighbour can spoil one run, so a backer must find a block too slow this often.
@@ -40,6 +40,8 @@ pub enum Request {
     Room(SignedHeader),
     /// Have it see the certificate onto the relay chain. Only a refusal needs [an outcome](Outcome::Spurned).
     Offer(Candidate),
+    /// Wait there for the quick proof, while the block is open. Only a proof needs [an outcome](Outcome::Proven).
+    Quick,
 }
 
 /// All but a certificate is only the validator's word.
@@ -48,6 +50,8 @@ pub enum Request {
 pub enum Outcome {
     /// The backer has agreed to take the block, or sent a heartbeat.
     Heard,
+    /// As [`Event::Alone`].
+    Alone,
     /// The edge has verified it.
     Saved(Candidate),
     /// There is no problem if the backer gave no answer, or a false one.
@@ -56,6 +60,8 @@ pub enum Outcome {
     /// Its refusal, if it gave one.
     Room(Option<Problem>),
     Spurned(Code),
+    /// The edge has verified it, for the epoch of its call.
+    Proven(QuickProof),
 }
 
 pub(super) struct HandIn {
@@ -73,6 +79,8 @@ pub(crate) struct Delivery {
     pub(super) stepped: Option<(State, Backlog)>,
     pub(super) open: BTreeMap<ValidatorIndex, HandIn>,
     pub(super) candidate: Option<Candidate>,
+    /// Those who may have backed it, and whether each has been asked for the quick proof.
+    backers: BTreeMap<ValidatorIndex, bool>,
     /// Its certificate is known to be recent.
     pub(super) is_stored: bool,
     /// A backer has called it invalid or barred, or it has left the relay chain.
@@ -95,6 +103,7 @@ impl Delivery {
             stepped: None,
             open: BTreeMap::new(),
             candidate: None,
+            backers: BTreeMap::new(),
             is_stored: false,
             is_accused: false,
             is_refused: false,
@@ -117,6 +126,15 @@ impl Delivery {
         if self.machine.lacks_certificate() { slow.count() } else { 0 }
     }
 
+    /// Those who are now to be asked for the quick proof. Any two of them may be the pair that is included.
+    pub(super) fn unasked_backers(&mut self) -> impl Iterator<Item = ValidatorIndex> {
+        let unasked = self.backers.iter_mut().filter(|(_, is_asked)| !**is_asked);
+        unasked.map(|(backer, is_asked)| {
+            *is_asked = true;
+            *backer
+        })
+    }
+
     /// Returns whether it is news. A further heartbeat only puts a time limit off.
     pub(super) fn note(
         &mut self,
@@ -132,10 +150,15 @@ impl Delivery {
                     self.machine.note(Event::Heard(backer), age_ms);
                     return false;
                 }
+                self.backers.entry(backer).or_default();
                 Event::Heard(backer)
             }
+            Outcome::Alone => Event::Alone(backer),
             Outcome::Saved(candidate) => {
-                candidate.backings.iter().for_each(|it| group.forgive(it.body.validator));
+                for backing in &candidate.backings {
+                    group.forgive(backing.body.validator);
+                    self.backers.entry(backing.body.validator).or_default();
+                }
                 if let (None, Some(accepted_ms)) = (&self.candidate, self.machine.accepted_ms()) {
                     let took = Duration::from_millis(age_ms - accepted_ms);
                     group.savings.note(&candidate, bundle_bytes, took);
@@ -165,7 +188,7 @@ impl Delivery {
             }
             Outcome::Spurned(Code::Stale) => Event::Lapsed(backer),
             Outcome::Spurned(Code::AlreadyIncluded) => Event::Included(backer),
-            Outcome::Spurned(_) => return false,
+            Outcome::Spurned(_) | Outcome::Proven(_) => return false,
         };
         if matches!(event, Event::Saved(_) | Event::Failed { .. } | Event::Withdrawn(_)) {
             self.open.remove(&backer);

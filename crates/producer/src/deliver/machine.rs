@@ -65,6 +65,8 @@ pub struct View<'a> {
 pub enum Event {
     /// The backer has agreed to take the block, or sent a heartbeat.
     Heard(ValidatorIndex),
+    /// The backer has shown that two thirds hold the block, and says that no other has signed it.
+    Alone(ValidatorIndex),
     /// The end of a question for room. A backer that gave no answer is not busy.
     Room { backer: ValidatorIndex, is_busy: bool },
     /// The backer gave a certificate, which has been verified.
@@ -132,6 +134,9 @@ pub struct Machine {
     /// When others were last brought in, and how often the block was overdue in this round.
     widening: Repeat,
     asked_since_widening: usize,
+    /// Who was first alone and when, and whether partners have been brought in for it.
+    alone: Option<(ValidatorIndex, u64)>,
+    has_sought_partners: bool,
     is_small: bool,
     turn: Turn,
     backlog: Backlog,
@@ -202,6 +207,7 @@ impl Machine {
     pub fn note(&mut self, event: Event, now_ms: u64) {
         match event {
             Event::Heard(backer) => self.backers.heard(backer, now_ms),
+            Event::Alone(backer) => _ = self.alone.get_or_insert((backer, now_ms)),
             Event::Room { backer, is_busy } => self.room.answered(backer, is_busy),
             Event::Saved(backer) => {
                 self.backers.saved(backer, now_ms);
@@ -298,6 +304,16 @@ impl Machine {
         Some(Vec::from_iter((!to.is_empty()).then_some(Step::AskForRoom(to))))
     }
 
+    /// The backer whose partners have let it down, once. Its certificate shows that the bundle has had
+    /// time to arrive, so a liar can add copies only to a block whose run is slow too.
+    fn lacks_partner(&mut self, view: View, now_ms: u64) -> Option<ValidatorIndex> {
+        let is_of_use = self.saved_ms.is_none() && self.backers.busy_count() < MANY_BUSY;
+        let (backer, at_ms) = self.alone.filter(|_| is_of_use && !self.has_sought_partners)?;
+        self.has_sought_partners =
+            self.is_due(at_ms + self.config.silence_ms(view.round_trip_ms), now_ms);
+        self.has_sought_partners.then_some(backer)
+    }
+
     fn hand_in(&mut self, view: View, begins_round: bool, now_ms: u64) -> Vec<Step> {
         // A child that got in before its parent would take the parent's room, and then wait for it.
         // So it has one try, and then waits for the parent's certificate. That time counts against
@@ -333,7 +349,10 @@ impl Machine {
         let first_ms = if is_patient { u64::MAX } else { usual_ms };
         let interval_ms = self.config.doubled_ms(first_ms, self.widening.count / 2);
         let mut steps = Vec::new();
-        if self.is_due(self.widening.last_ms + interval_ms, now_ms) {
+        if let Some(alone) = self.lacks_partner(view, now_ms) {
+            wanted = wanted.max(self.config.partners_added);
+            steps.extend(at_work.into_iter().filter(|it| *it != alone).map(Step::Avoid));
+        } else if self.is_due(self.widening.last_ms + interval_ms, now_ms) {
             self.widening.done(now_ms);
             self.wake_ms = now_ms + interval_ms;
             wanted = wanted.max(self.config.backers_added);

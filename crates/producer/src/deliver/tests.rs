@@ -196,6 +196,22 @@ fn objections_hasten_inquiries_at_a_bounded_rate_and_nothing_stops_them() {
 }
 
 #[test]
+fn a_backer_that_is_alone_gets_partners_once_unless_one_signs_meanwhile() {
+    for is_joined in [false, true] {
+        let mut play = Play::new();
+        play.view.saving_ms = 2000;
+        play.until(500);
+        play.note(Event::Alone(10));
+        assert_eq!(play.until(700), []);
+        play.note(if is_joined { Event::Saved(11) } else { Event::Alone(11) });
+        let expected = if is_joined { vec![] } else { vec![(750, vec![13, 14, 15])] };
+        assert_eq!(play.until(3900), expected);
+        assert_eq!(play.times(|step| *step == Step::Avoid(10)), [0; 0]);
+        assert_eq!(play.times(|step| *step == Step::Avoid(12)).len(), usize::from(!is_joined));
+    }
+}
+
+#[test]
 fn a_child_leaves_scarce_room_to_its_parent() {
     let mut play = Play::new();
     play.view.parent = State::HandingIn;

@@ -34,6 +34,7 @@ pub struct Bench {
     pub handed_in: BTreeSet<BlockId>,
     pub calls: Vec<Call>,
     pub withdrawn: Vec<Call>,
+    pub polled: Vec<Call>,
     pub rulings: BTreeMap<BlockId, RulingKind>,
     pub replies: BTreeMap<Ticket, Result<BlockStatus, Problem>>,
     pub net: Net,
@@ -74,6 +75,7 @@ impl Bench {
             handed_in: BTreeSet::new(),
             calls: Vec::new(),
             withdrawn: Vec::new(),
+            polled: Vec::new(),
             rulings: BTreeMap::new(),
             replies: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -203,6 +205,7 @@ impl Bench {
                     self.calls.push(call);
                 }
                 Action::Call(call, Request::Withdraw) => self.withdrawn.push(call),
+                Action::Call(call, Request::Quick) => self.polled.push(call),
                 Action::Call(..) | Action::Placed(..) | Action::Tell(_) | Action::Mail(_) => {}
             }
         }

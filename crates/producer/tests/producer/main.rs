@@ -7,3 +7,4 @@ mod ends;
 mod false_answers;
 mod lost_disks;
 mod posts;
+mod quick;

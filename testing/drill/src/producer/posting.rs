@@ -1,6 +1,6 @@
 //! An honest producer behind a gateway, which uses only what `docs/api.md` offers a chain's team.
 //!
-//! It posts each block on the one before, follows its chain's events, and verifies each proof.
+//! It posts each block on the one before, follows its chain's events, and waits for each first proof.
 
 use super::{
     Producer,
@@ -11,10 +11,12 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lattice_devnet::Work;
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{AnyProof, BlockId, Proof};
+use lattice_protocol::{AnyProof, BlockId};
 use reqwest::RequestBuilder;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::{sync::watch, task::JoinSet, time::sleep};
+
+const FIRST_PROOF: &str = "proof?quick=true&hint=true&wait_ms=60000";
 
 struct Poster {
     producer: Producer,
@@ -59,6 +61,14 @@ impl Poster {
 
     async fn see_through(self: Arc<Self>, id: BlockId, parent: BlockId, made: Made) {
         let Made { turn, work, .. } = made;
+        let get = |what| self.http().get(format!("{}/v1/blocks/{id}/{what}", self.url));
+        let proof = insist(|| get(FIRST_PROOF), |body| Ok(AnyProof::from_json(&body)?));
+        let proven = async { self.producer.verify(id, &proof.await) };
+        tokio::join!(proven, self.post_until_final(id, parent, work));
+        fetch(&self.producer, id, turn, insist(|| get("bundle"), Ok)).await;
+    }
+
+    async fn post_until_final(&self, id: BlockId, parent: BlockId, work: Work) {
         loop {
             if self.heard(id, Stage::Backed).await <= Stage::Final {
                 self.producer.update(id, |sent, now_ms| _ = sent.saved_ms.get_or_insert(now_ms));
@@ -66,17 +76,12 @@ impl Poster {
             let end = self.heard(id, Stage::Final).await;
             self.stages.send_modify(|stages| _ = stages.remove(&id));
             if end == Stage::Final {
-                break;
+                return;
             }
             self.producer.update(id, |sent, _| sent.refusal = Some(format!("it was {end}")));
             sleep(RETRY).await;
             self.post(parent, &work).await;
         }
-        drop(work);
-        let get = |what| self.http().get(format!("{}/v1/blocks/{id}/{what}", self.url));
-        let proof = insist(|| get("proof"), |body| Ok(serde_json::from_slice::<Proof>(&body)?));
-        self.producer.verify(id, &AnyProof::Ruled(proof.await));
-        fetch(&self.producer, id, turn, insist(|| get("bundle"), Ok)).await;
     }
 
     /// The block's stage, once it has come at least this far.

@@ -9,10 +9,12 @@ use lattice_producer::{
     Event,
     deliver::{Call, Outcome, Request},
 };
-use lattice_protocol::{Candidate, Entry, SignedHeader, ValidatorIndex};
+use lattice_protocol::{Candidate, Entry, QuickProof, SignedHeader, ValidatorIndex};
 use lattice_relay::{Rejection, Standing};
 use lattice_validator::{Declined, HandIn};
 use std::{pin::pin, time::Duration};
+
+const QUICK_POLL: Duration = Duration::from_secs(30);
 
 impl Edge {
     pub async fn call(&self, call: Call, request: Request) -> Option<Outcome> {
@@ -33,8 +35,22 @@ impl Edge {
             Request::Offer(candidate) => {
                 self.offer(home, call.to, candidate).await.map(Outcome::Spurned)
             }
+            Request::Quick => self.poll_quick_proof(home, call).await.map(Outcome::Proven),
             Request::Withdraw => None,
         }
+    }
+
+    /// What `GET /v1/blocks/{id}/quick-proof` does. The checker's clock stops before the way back, as
+    /// it does for a ruling.
+    async fn poll_quick_proof(&self, home: &Producer, call: Call) -> Option<QuickProof> {
+        self.one_way().await;
+        let handle = home.site.handle(call.to)?;
+        let (proof, limit) =
+            (pin!(across(handle.quick_proof(call.block))), pin!(self.sleep(QUICK_POLL)));
+        let Either::Left((Some(proof), _)) = select(proof, limit).await else { return None };
+        home.site.checker.proven(call.block, &proof);
+        self.one_way().await;
+        Some(proof)
     }
 
     async fn ask_for_room(
@@ -89,6 +105,7 @@ impl Edge {
         if let Some(code) = choice.and_then(|choice| lies.get(choice)) {
             return Err(Some(code.because("it lies").retry_in(u64::MAX)));
         }
+        let saving = hand_in.header.saving();
         let work = async {
             site.handle(backer).ok_or(None)?.may_hand_in(&hand_in.header).map_err(refusal)?;
             if choice == Some(lies.len()) {
@@ -105,6 +122,12 @@ impl Edge {
                 self.cross_the_cut().await;
                 self.tell(Event::Called(call, Outcome::Heard));
                 self.sleep(HEARTBEAT).await;
+                if let Some(handle) = site.handle(backer)
+                    && across(handle.saved_alone(saving)).await.is_some()
+                {
+                    self.one_way().await;
+                    self.tell(Event::Called(call, Outcome::Alone));
+                }
             }
         };
         select(pin!(work), pin!(heartbeats)).await.factor_first().0

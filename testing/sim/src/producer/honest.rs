@@ -14,7 +14,7 @@ use futures::future::{Either, select};
 use lattice_client::wire::BlockStatus;
 use lattice_net::now_ms;
 use lattice_producer::{Post, PostId, Wishes};
-use lattice_protocol::{BlockId, Candidate, ValidatorIndex};
+use lattice_protocol::{BlockId, ValidatorIndex};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -32,12 +32,6 @@ impl Watch for Owed {
         let Some(owed) = all.get_mut(&PostId::of(&truth.header.body)) else { return };
         let (earlier, block) = std::mem::replace(owed, (site.clone(), truth.id()));
         earlier.checker.pass_on(block, &site.checker, truth.id());
-    }
-
-    fn certified(&self, Candidate { header, backings, .. }: &Candidate) {
-        if let Some((site, _)) = self.0.lock().get(&PostId::of(&header.body)) {
-            backings.iter().for_each(|it| poll_quick_proof(site, it.body.block, it.body.validator));
-        }
     }
 
     fn told(&self, status: &BlockStatus) {
