@@ -125,7 +125,7 @@ def make_table(net: Net) -> tuple[Table, Any]:
     for path in ["/healthz", "/readyz", "/metrics", "/openapi.json", *(f"/v1/{it}" for it in plain.split())]:
         table[f"get {path}"] = [Probe(path)]
     # What is signed reaches these through the gateways and the commands. No client goes by one refusal.
-    for route in ("hand-in", "hand-in/ahead", "candidates", "orders", "change", "change/discharge", "relay/seal"):
+    for route in ("hand-in", "hand-in/ahead", "hand-in/stripe", "candidates", "orders", "change", "change/discharge", "relay/seal"):
         table[f"post /v1/{route}"] = [Probe(f"/v1/{route}", "bad-request", 400, b"junk\n")]
     return table, block
 

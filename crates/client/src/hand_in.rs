@@ -85,6 +85,7 @@ impl Client {
         let (lane, ahead) = self.with_warm(chain, |warm| warm.take(to, config.warm_rest_time));
         let nonce = ahead.as_ref().map_or_else(|| Digest(rand::random()), |ahead| ahead.nonce);
         let (mut is_warm, mut signature) = (false, None);
+        let may_stripe = self.may_stripe(to, bundle.len());
         let attempt = async {
             if let Some(Ahead { block, mut answer, .. }) = ahead {
                 // `block` lives until the outcome, or the connection would cool during the check.
@@ -102,7 +103,7 @@ impl Client {
                 };
                 let saved = tokio::select! {
                     biased;
-                    () = stripes::begin_to_pay(bundle.len()) => Ok(None),
+                    () = stripes::begin_to_pay(may_stripe) => Ok(None),
                     saved = warm => saved,
                 };
                 if let Some(saved) = saved.transpose() {
@@ -114,7 +115,8 @@ impl Client {
                 let request = self.hand_in_step(to, step, &team, &signed, &pass);
                 request.header(RUN_NONCE_HEADER, nonce.to_string())
             };
-            let response = self.send_cold(to, (request, nonce), &bundle, &heard).await?;
+            let response =
+                self.send_cold(to, (request, nonce), (&bundle, may_stripe), &heard).await?;
             self.outcome(response, (header, &mut signature), &heard).await
         };
         let late = |_| Err(Error::Unreachable("the hand-in took too long".into()));
@@ -127,6 +129,9 @@ impl Client {
             }
             failed => failed,
         };
+        if let Some(why) = outcome.as_ref().err().filter(|_| may_stripe) {
+            self.note_failed_stripes(to, why);
+        }
         match outcome {
             Ok(_) => self.with_warm(chain, |warm| warm.saved(to, lane, is_warm)),
             Err(_) => self.with_warm(chain, |warm| warm.failed(to, config.warm_rest_time)),
@@ -139,7 +144,7 @@ impl Client {
         &self,
         to: ValidatorIndex,
         (request, nonce): (impl Fn(&str) -> RequestBuilder, Digest),
-        bundle: &Bytes,
+        (bundle, may_stripe): (&Bytes, bool),
         heard: impl Fn(Sign),
     ) -> Result<Response, Error> {
         let step = async |name: &str, body: Bytes| match self
@@ -157,7 +162,7 @@ impl Client {
             // Starting again costs less than going on over one connection.
             tokio::select! {
                 biased;
-                () = stripes::begin_to_pay(bundle.len()) => {}
+                () = stripes::begin_to_pay(may_stripe) => {}
                 response = step("send", bundle.clone()) => return response,
             }
             self.upload_striped(to, (request("send&striped=true"), nonce), bundle).await

@@ -104,6 +104,8 @@ struct Shared {
     uploads: Carrier,
     /// Each hand-in that is under way holds a clone, so that padding can give way to it.
     hand_ins: Arc<()>,
+    /// The backers at which the last striped hand-in has failed.
+    unstriped: Mutex<std::collections::BTreeSet<lattice_protocol::ValidatorIndex>>,
     /// Sockets for surveys' overdue requests: enough for a silent third.
     overdue: Semaphore,
     /// Sockets for surveys' other requests. A survey takes all that it may need before it begins.
@@ -156,6 +158,7 @@ impl Client {
             reads: pool(),
             uploads: pool(),
             hand_ins: Arc::default(),
+            unstriped: Mutex::default(),
             groups: Mutex::default(),
             lineage: Mutex::default(),
             rooms: Mutex::default(),

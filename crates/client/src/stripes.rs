@@ -2,7 +2,7 @@
 //! carries only 250 kB a second, however wide its link.
 
 use crate::{
-    Client, Error,
+    Client, Code, Error,
     remote::{carry, read},
     sockets,
     wire::{STRIPES, stripe_of},
@@ -17,12 +17,26 @@ use tokio::task::JoinSet;
 /// A smaller bundle gains less than the new connections cost.
 const LEAST_BYTES: usize = 256 << 10;
 
-/// Ends once stripes pay for such a bundle.
-pub(crate) async fn begin_to_pay(bundle_bytes: usize) {
-    if bundle_bytes < LEAST_BYTES { pending().await } else { sockets::until_lossy().await }
+/// Ends once stripes pay for a hand-in that `may_stripe`.
+pub(crate) async fn begin_to_pay(may_stripe: bool) {
+    if may_stripe { sockets::until_lossy().await } else { pending().await }
 }
 
 impl Client {
+    /// A backer reserves only one connection for a hand-in, and a proxy may not pass stripes. So after a
+    /// failure the next try takes the one way that nobody can close.
+    pub(crate) fn may_stripe(&self, to: ValidatorIndex, bundle_bytes: usize) -> bool {
+        bundle_bytes >= LEAST_BYTES && !self.0.unstriped.lock().remove(&to)
+    }
+
+    /// Notes the failure of a hand-in that [`Self::may_stripe`].
+    pub(crate) fn note_failed_stripes(&self, to: ValidatorIndex, why: &Error) {
+        let is_the_way = matches!(why.code(), None | Some(Code::BadRequest | Code::SlowRequest));
+        if is_the_way && sockets::is_lossy() {
+            self.0.unstriped.lock().insert(to);
+        }
+    }
+
     /// Sends the hand-in `request` with the first stripe, and the others beside it.
     pub(crate) async fn upload_striped(
         &self,

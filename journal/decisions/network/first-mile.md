@@ -34,7 +34,8 @@ One connection of Reno carries 1.22 × 1,448 bytes / (100 ms × √0.005), which
 | Pieces as requests, with work stealing | Each piece idles its connection for a round trip, and the backer must keep a half-filled bundle for an unpaid caller |
 | **Sixteen stripes, once loss has been seen without BBR** | Chosen |
 
-The backer reads the stripes in turn, 16 KiB from each, as one body of the admitted hand-in. So limits and memory are as before, and a waiting stripe costs what a long poll does.
+The backer reads the stripes in turn, 16 KiB from each, as one body of the admitted hand-in. So limits and memory are as before, and a waiting stripe holds only its connection.
+At first it also took a place among the long polls. A review showed that strangers can fill those, and so stop a producer that has a pass. Now it takes none, and the try after a failed one is not striped.
 
 Loss counts only while the round trip is under 1.5 times that of the handshake. A full link loses packets too, but queues them first, and more connections would only crowd out our own polls.
 The upload that sees the third loss starts again in stripes, which is why the first block costs only 0.6 s more.

@@ -121,14 +121,13 @@ pub async fn stripe(
         return Err(Code::BadRequest.because(format!("index is from 1 to {}", STRIPES - 1)));
     }
     let (done, mut read) = oneshot::channel();
-    let wait = async {
-        let parked = api.stripes.park(name, (body, Some(done)));
-        if timeout(MEETING_TIME, &mut read).await.is_err() {
-            drop(parked);
-            _ = read.await;
-        }
-    };
-    api.limits.waits.take(1)?.hold(wait).await.map(|()| StatusCode::NO_CONTENT)
+    // It holds only its connection, as a slow request's head does. Strangers can fill the places for polls.
+    let parked = api.stripes.park(name, (body, Some(done)));
+    if timeout(MEETING_TIME, &mut read).await.is_err() {
+        drop(parked);
+        _ = read.await;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[cfg(test)]
