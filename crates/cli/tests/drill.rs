@@ -225,7 +225,9 @@ fn a_drill_through_gateways_passes_over_long_links() {
     let report = drill(&through_gateways("[network]\nround_trip_ms = 400"), true);
     assert_eq!(report["blocks"]["final"], 10, "{report:#}");
     assert_eq!(report["settings"]["genesis_fitted"], true);
-    assert!(report["fetch_s"]["p50"].as_f64() >= Some(0.4), "{report:#}");
+    // One round trip is between a gateway and its backers, and one between those and the holders.
+    let saving = report["stages_s"].as_array().unwrap().iter().find(|it| it["until"] == "saved");
+    assert!(saving.unwrap()["p50"].as_f64() >= Some(0.8), "{report:#}");
 }
 
 #[test]
