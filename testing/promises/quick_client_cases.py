@@ -83,7 +83,9 @@ def quick_proof_outlasts_its_gateway(net: Net) -> bool:
     proof = until("it is up", lambda: net.ask(gateway, f"/v1/blocks/{block}/proof?quick=true")["got"])
     assert verified(net, proof, block) == 3 and stage(net, gateway, block) == "final"
     assert post(net, gateway, b"payment %d" % number, f"parent={parent}&wait=final&current=false")["stage"] == "final"
-    until("a revival would find it", lambda: list(gateway.data.rglob("quick-proof")))
+    prove = "migrate", "prove", "--folder", "meeting", gateway.data
+    (net.folder / "meeting").mkdir()
+    until("a revival would find it", lambda: net.cli(*prove)["got"] == {"a": number}, 20)
     each(Server.resume, net.v)
     path = f"/v1/blocks/{block}/proof"
     return verified(net, until(path, lambda: (it := net.ask(gateway, path))["status"] == 200 and it["got"]), block) == 2
