@@ -15,12 +15,14 @@ The prototype had one bucket for each chain, in milliseconds of its reservation,
 |---|---|
 | Only delete the rate | The credit alone keeps the 60 s, and would have served that chain. But nothing would bound disks, repair or blocks a second, and a full network would stop at about 40 s of execution a second |
 | One bucket, as prototyped | Every bucket changes in every relay block, so each chain's leaf is hashed again. A default chain's burst of 16 small blocks shrinks to one until loans arrive. Floors go on beside a full pool, so the sum reaches 60 s after a stall. And it needs producers that read their bucket, or accepted blocks waited 89 s |
-| **The floor as it was, and a grant beside it** | Chosen. A calm chain never meets the meter, and a relay block without borrowers costs nothing. The pool counts each chain's whole credit, used or not, so 36 s is a true bound |
+| **The floor as it was, and a grant beside it** | Chosen. A calm chain never meets the meter, and a relay block without borrowers costs nothing. The pool counts each chain's whole credit, used or not, so it is a true bound |
 
-The price is that an idle chain's *credit* is not lent, though its throughput is. In a network that is sold out, borrowers share a third of the pool beside their own credits.
+The price is that an idle chain's *credit* is not lent, though its throughput is. In a network that is sold out, a borrower can only use its own credit faster, and share a third of the pool's bytes.
 
 ## What differs from the prototype
 
+- **The pool has 24 s of time, and not 36.** We built 36 s, and it broke the promise: where every chain runs for twice what it declares, blocks were pending for 68 to 74 s (`costly_neighbours::costliest`). The prototype's attacks had no overruns.
+  Lending only to chains that have kept to their time is no cure, since they can all begin to overrun at once. More needs lent blocks to lapse sooner than others.
 - **A grant has time, bytes and blocks, and no single weight.** With one number, a chain whose largest block is long beside its mean would hold hundreds of times its bytes, and four such chains could keep the pool for ever. Now an unused grant lies within its own chain's credit.
 - **Bytes may run an hour ahead of the chain's own rate,** and do not go by a disk size in the genesis. We first wanted one budget for the network, as large as the registrar could sell. Among four validators that lets one chain write 1.5 TB a day, where `lattice doctor` asks for 42 GB.
   The own hour needs no new field, and leaves repair's sums alone. A chain can run at six times its bytes for 30 minutes.
@@ -41,6 +43,6 @@ Four real validators on three cores of a busy machine, in an optimized debug bui
 | Six times the size | | 0.6 s |
 | Six times the count | | 0.9 s, and 2.3 s in a run beside a heavy build |
 
-Simulated among 600, `peaks/busiest-peak` carried 42 s of execution a second, where the rate allowed a calculated 19. The steady chains' p99 was 3.05 s, and no accepted block waited over 15.6 s.
+Simulated among 600, `peaks/busiest-peak` carried 42 s of execution a second **with the pool of 36 s,** where the rate allowed a calculated 19. The steady chains' p99 was 3.05 s, and no accepted block waited over 15.6 s. With 24 s it has not been played. The credits then bind, at a calculated 30 s a second.
 
 **It costs** about 330 lines in the relay, and 8 bytes in a chain's proof.

@@ -2,7 +2,7 @@
 //!
 //! A chain's *floor* is its rate and its credit, which depend on nobody else. Beyond that it needs a
 //! *grant*. After each relay block, the chains that are short of their floor get grants in turns, until
-//! all that can become pending is what the machines clear in [`POOL_MS`] under the worst attack.
+//! all that can become pending is what the machines clear in time under the worst attack.
 //! Nothing that another chain or a validator does takes a grant back.
 
 mod loan;
@@ -16,8 +16,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainName, Header, ValidatorSet, window};
 use std::collections::BTreeSet;
 
-/// The registrar sells what takes 24 s of this, and the rest of a block's minute goes to its other steps.
-const POOL_MS: u64 = 36_000;
+/// Every block may run for twice what it declares, so the pool has only the time that the registrar sells.
+const POOL_OF_TIME_MS: u64 = 24_000;
+/// Bytes cannot overrun. The rest of a block's minute goes to its other steps.
+const POOL_OF_BYTES_MS: u64 = 36_000;
 /// The blocks that are granted may run so far ahead of the genesis's blocks a second.
 const BLOCKS_AHEAD_US: u64 = 2_000_000;
 
@@ -56,7 +58,9 @@ impl Meter {
 }
 
 fn pool(validator_set: &ValidatorSet) -> Work {
-    Work::cleared(validator_set.thresholds(), validator_set.params().machines, POOL_MS)
+    let (thresholds, machines) = (validator_set.thresholds(), validator_set.params().machines);
+    let cleared = |ms| Work::cleared(thresholds, machines, ms);
+    Work { ms: cleared(POOL_OF_TIME_MS).ms, ..cleared(POOL_OF_BYTES_MS) }
 }
 
 impl State {

@@ -10,7 +10,7 @@ use lattice_relay::{
 /// Of a default block: its 800 ms, its start, and the rebuilding of its bundle.
 const BLOCK_MS: u64 = 826;
 
-/// Ten validators, who must all check a disputed block. So a worker clears 36 s in the pool's time.
+/// Ten validators, who must all check a disputed block. So a worker clears 24 s in the pool's time.
 fn stating(machines: Machines, chains: usize) -> Net {
     let params = Params { machines, ..Params::default() };
     Net::founded(10, chains, params, |it| *it = usual(it.name.clone(), it.owner)).started()
@@ -93,10 +93,10 @@ fn a_chain_within_its_reservation_borrows_nothing() {
 
 #[test]
 fn all_that_can_be_pending_fits_the_pool_and_borrowers_share_it_evenly() {
-    let mut net = stating(workers(1), 5);
-    flood(&mut net, 0..5);
-    let counts = Vec::from_iter((0..5).map(|index| pending(&net, index)));
-    assert_eq!(counts.iter().sum::<u64>(), 36_000 / BLOCK_MS, "{counts:?}");
+    let mut net = stating(workers(2), 7);
+    flood(&mut net, 0..7);
+    let counts = Vec::from_iter((0..7).map(|index| pending(&net, index)));
+    assert_eq!(counts.iter().sum::<u64>(), 48_000 / BLOCK_MS, "{counts:?}");
     assert!(counts.iter().all(|count| (8..=9).contains(count)), "{counts:?}");
     assert!(net.state.free_room(&net.validator_set).cpu_ms < BLOCK_MS);
 
@@ -113,14 +113,14 @@ fn borrowers_leave_every_other_chain_its_whole_floor() {
     flood(&mut net, 9..10);
     assert_eq!(pending(&net, 9), 5);
     assert!(net.state.pending().all(|it| !it.is_lent || it.header.body.chain != chain(9)));
-    assert!(net.state.pending_count() as u64 * BLOCK_MS <= 72_000);
+    assert!(net.state.pending_count() as u64 * BLOCK_MS <= 48_000);
 }
 
 #[test]
 fn one_chain_gets_at_most_a_quarter_of_the_pool() {
     let mut net = stating(workers(1), 1);
     flood(&mut net, 0..1);
-    assert_eq!(pending(&net, 0), 9000 / BLOCK_MS);
+    assert_eq!(pending(&net, 0), 6000 / BLOCK_MS);
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_grant_outlasts_a_stall_and_other_chains_but_a_late_chain_gets_no_more() {
 
 #[test]
 fn an_unused_grant_keeps_nothing_from_others() {
-    let mut net = stating(workers(1), 5);
+    let mut net = stating(workers(2), 5);
     let free = net.state.free_room(&net.validator_set);
     let serials = Vec::from_iter((0..8).map(|_| offer(&mut net, 0).unwrap()));
     assert!(net.state.free_room(&net.validator_set).cpu_ms < free.cpu_ms);
