@@ -33,6 +33,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [late-and-slow-checkers](decisions/approval/late-and-slow-checkers.md) | Collectors plan a long run without the slowest checkers, and replace fewer no-shows while approvals still come. |  |
 | [no-shows](decisions/approval/no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
 | [one-run](decisions/approval/one-run.md) | Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds. |  |
+| [running-and-queued-checkers](decisions/approval/running-and-queued-checkers.md) | A collector's stall timer counts the block's run, and a stream of late approvals counts on uneven links. The heaviest cascade remains. |  |
 | [slow-backers](decisions/approval/slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
 | [summed-approvals](decisions/approval/summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
 | [against-polkadot](decisions/approval/against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
@@ -50,6 +51,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [fetching](decisions/availability/fetching.md) | Holders are asked in a secret order, within a window that follows the measured delay up to a cap. |  |
 | [fetching-together](decisions/availability/fetching-together.md) | A holder is asked once for several chunks only while they fit in one flight |  |
 | [parcels](decisions/availability/parcels.md) | Small blocks are fetched as parcels from depots, and large ones still from their holders |  |
+| [silent-holders](decisions/availability/silent-holders.md) | A fetch gives up the silent when the answers stop |  |
 | [spreading-and-fetching](decisions/availability/spreading-and-fetching.md) | Each of three backers sends a third of the chunks, and checkers ask for data chunks first. | Its shares and timers are **replaced** by [data-path](decisions/availability/data-path.md). |
 
 ## Capacity
@@ -92,6 +94,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [relay-blocks](decisions/consensus/relay-blocks.md) | Large relay blocks travel in erasure-coded pieces, and waiting entries by name. Names and halving are **replaced** by [entries](decisions/consensus/entries.md). |  |
 | [restarts](decisions/consensus/restarts.md) | One record of our own takes the place of the engine's journal, and a validator that has lost it is fenced. |  |
 | [settled-states](decisions/consensus/settled-states.md) | Stages act on the sum of intents |  |
+| [verifying-ahead](decisions/consensus/verifying-ahead.md) | Leaders verify ahead, and collectors begin at different peers |  |
 | [engine](decisions/consensus/engine.md) | Consensus is commonware's Simplex, with votes sent to a few collectors and not to everybody. | Its time-outs and order of leaders are **replaced** by [leaders](decisions/consensus/leaders.md). |
 
 ## Epochs and versions
@@ -223,6 +226,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [power-loss](measurements/power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
 | [slowest-blocks](measurements/slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
 | [the-pace-among-600](measurements/the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
+| [what-the-simulator-flatters](measurements/what-the-simulator-flatters.md) | What the simulator flatters, and the floors of saving and fetching |  |
 | [full-load](measurements/full-load.md) | On 64 machines, fetches are paced, and validators vote on the proof of a third. | The pacing is **replaced** by [data-path](measurements/../decisions/availability/data-path.md). |
 
 ## Reviews
@@ -241,6 +245,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [changed-tests-orders](reviews/changed-tests-orders.md) | Tests changed for plain terms |  |
 | [changed-tests-quick-proof](reviews/changed-tests-quick-proof.md) | Changed tests: signed refusals and the quick proof |  |
 | [changed-tests-recovery](reviews/changed-tests-recovery.md) | Tests that changed with the fixes of a gateway's recovery |  |
+| [changed-tests-revivals](reviews/changed-tests-revivals.md) | Tests that changed with the revivals' fixes |  |
 | [changed-tests-second-reading](reviews/changed-tests-second-reading.md) | A second reading of the tests that changed since aaa20719 |  |
 | [changed-tests-settled-states](reviews/changed-tests-settled-states.md) | Changed tests: settled states |  |
 | [changed-tests-trust](reviews/changed-tests-trust.md) | Tests changed for signed words, halts and retired keys |  |
@@ -259,6 +264,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [review-of-53d84b8](reviews/review-of-53d84b8.md) | Each stall that a review found is a test, and the attacks follow the code that replaced their causes. |  |
 | [review-of-f62fe12](reviews/review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
 | [review-of-halts-anchors-and-revivals](reviews/review-of-halts-anchors-and-revivals.md) | Review of halts, anchors and revivals |  |
+| [review-of-quick-proofs-and-lending](reviews/review-of-quick-proofs-and-lending.md) | Review of quick proofs, settled states and lending |  |
 | [review-of-terms-lines-and-keepers](reviews/review-of-terms-lines-and-keepers.md) | Review of terms, lines and keepers: a lost message, a false `lost_to`, and two siblings |  |
 | [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [changed-tests](reviews/changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |

@@ -274,7 +274,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [861](bug-861-changes-behind-a-proxy.md) | A change of validators stumbled behind a proxy, or after a move. | fixed |
 | [862](bug-862-evidence-holds-up-pruning.md) | After a punishment, the archive frees its space late. | fixed |
 | [863](bug-863-a-backlog-that-stays.md) | In `cascade-heavy`, the backlog of a slow spell stays. | **fixed in part** |
-| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | fixed |
+| [880](bug-880-a-mover-chose-the-path.md) | A liar that moved chose the path that clients call. | **fixed in part** |
 | [881](bug-881-machines-that-were-given.md) | A plan ignored machines that were given. | fixed |
 | [882](bug-882-a-wrong-first-head.md) | A wrong first head was called an earlier transfer. | fixed |
 | [900](bug-900-a-restored-chunk-left-unlisted.md) | A new disk could restore a listed chunk and leave it out of its own list. | fixed |
@@ -362,7 +362,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | **fixed in part** |
 | [1321](bug-1321-too-little-link.md) | With a third of the link that the load needs, accepted blocks wait over 60 s. | **fixed in part** |
 | [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
-| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | fixed |
+| [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **fixed in part** |
 | [1342](bug-1342-doubt-after-a-restart.md) | A short outage left a repeated post in doubt. | fixed |
 | [1360](bug-1360-outbox-order.md) | The outbox read its files in the order of blocks. | fixed |
 | [1361](bug-1361-damaged-letters.md) | Damage to sent letters was found only at a start. | fixed |
@@ -594,7 +594,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2160](bug-2160-scaled-runs-draw-anew.md) | The test of scaled bundles compared two different draws. | fixed |
 | [2180](bug-2180-a-shorter-queue.md) | A gateway queues fewer blocks than was promised. | **open** |
 | [2181](bug-2181-a-damaged-blocks-place.md) | A post can take the place of a damaged queued block. | fixed |
-| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | fixed |
+| [2182](bug-2182-an-idle-chains-upgrade.md) | An idle chain's upgrade can wait without end. | **fixed in part** |
 | [2183](bug-2183-a-short-deep-overload.md) | In a short, deep overload a chain gets under half the mean service. | **open** |
 | [2184](bug-2184-a-restart-of-mended-disks.md) | A restart of mended disks holds posts up for 38 s. | fixed |
 | [2300](bug-2300-a-fetched-proof-was-refused.md) | `lattice verify` refused what `lattice fetch --proof` had just written. | fixed |
@@ -614,11 +614,14 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2560](bug-2560-a-message-on-one-disk.md) | A final message came to rest on one disk, or on none. | fixed |
 | [2561](bug-2561-a-wiped-intent.md) | Wiped validators could help to replace a settled block. | fixed |
 | [2580](bug-2580-an-overtaken-queue-at-a-handover.md) | A queue that two orders had overtaken lost blocks on its way to version 4. | fixed |
+| [2581](bug-2581-a-borrower-had-no-spare.md) | A chain that had borrowed never had a spare token at its backers. | fixed |
+| [2582](bug-2582-floors-rode-free.md) | Loans exceeded the genesis's blocks a second. | fixed |
 | [2600](bug-2600-a-withdrawn-report.md) | A withdrawn report lets a revival revert a final block. | fixed |
 | [2601](bug-2601-a-second-successor.md) | A closed epoch gets a second successor from backups. | fixed |
 | [2602](bug-2602-a-revival-keeps-hearsay.md) | A revival keeps an offence that retired keys forged. | fixed |
 | [2603](bug-2603-a-revival-forgets-the-epoch-before.md) | A revived epoch calls blocks expired that an earlier one still serves. | fixed |
 | [2640](bug-2640-a-revival-forgot-the-epoch-before.md) | A revival forgets the epoch before the one that it revives. | fixed |
-| [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | **open** |
+| [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | fixed |
+| [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | **open** |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |

@@ -1,6 +1,6 @@
 # Bug 1341: retired keys can prove a block that never was
 
-**Fixed.** A genesis now [takes no earlier epoch's word](../decisions/epochs-and-versions/retired-keys.md), and servers add the newer epoch's. The case `retired_validators_fork` and `a_later_genesis_refuses_a_block_that_retired_keys_invent` test it.
+**Fixed in part.** A genesis now [takes no earlier epoch's word](../decisions/epochs-and-versions/retired-keys.md), and servers add the newer epoch's. The case `retired_validators_fork` and `a_later_genesis_refuses_a_block_that_retired_keys_invent` test it.
 The rest of this page is from when it was open. Its argument holds, and is why a stored proof needs its own genesis, an anchor or `--trust-epoch`.
 
 **How it shows.** Over two thirds of an earlier epoch's keys sign a proof in that epoch's name, and it verifies with every later genesis.

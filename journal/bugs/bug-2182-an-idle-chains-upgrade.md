@@ -1,6 +1,6 @@
 # Bug 2182: An idle chain's upgrade can wait without end
 
-**Fixed.** The review of the promises at a33eabe7 found that P264 had been reworded to fit the system.
+**Fixed in part.** The review of the promises at a33eabe7 found that P264 had been reworded to fit the system.
 
 **How it shows.** Under version 3, upgrades with no block between fill a chain's quota with outgoing modules. The next one waits for a block, where version 2 promised a minute at most.
 

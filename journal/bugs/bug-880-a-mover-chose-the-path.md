@@ -1,6 +1,6 @@
 # Bug 880: a liar that moved chose the path that clients call
 
-**Fixed.** In a network that runs on private addresses, a liar can still name any private host and port.
+**Fixed in part.** In a network that runs on private addresses, a liar can still name any private host and port.
 
 Nobody reviews a move. A validator could name `http://HOST:PORT/ANY/PATH`, and gateways would send requests there from inside their own networks, with our route appended.
 The liar never sees the answer. But some services act on a path alone, whatever follows it.
