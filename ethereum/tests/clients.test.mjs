@@ -109,6 +109,12 @@ test("clients", async (t) => {
   for (const [name, connect] of [["HTTP", (options) => new ethers.JsonRpcProvider(net.rpc, undefined, options)], ["WebSocket", (options) => new ethers.WebSocketProvider(socketUrl, undefined, options)]]) {
     await t.test(`ethers over ${name}`, async () => {
       const provider = connect({ pollingInterval: 50, cacheTimeout: -1 });
+      // ethers does not await its own eth_unsubscribe, and throws if it is destroyed before the answer.
+      const [send, requests] = [provider.send.bind(provider), []];
+      provider.send = (...words) => {
+        requests.push(send(...words));
+        return requests.at(-1);
+      };
       const wallet = new ethers.Wallet(net.accounts[1].key, provider);
       const contract = await (await new ethers.ContractFactory(Token.abi, Token.evm.bytecode.object, wallet).deploy()).waitForDeployment();
       const heard = [];
@@ -121,6 +127,7 @@ test("clients", async (t) => {
       assert.deepEqual(heard, [1n, 2n, 3n]);
       await contract.removeAllListeners();
       await provider.getBlockNumber();
+      await Promise.allSettled(requests);
       await provider.destroy();
     });
   }
