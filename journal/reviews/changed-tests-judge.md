@@ -6,3 +6,6 @@
 | `queued` | The first post under new rules gets 410 `dropped` in place of 200 if another order replaces them | That one answer to a post is allowed, if no post of the block ever got 200 or 202 | The promise is about blocks that got 200. Any status or later answer that says `dropped` still fails |
 | `crossings`, `exchanges` | | They apply `lost` and `quick` too | Stricter |
 | `overtaken.rs` | It would have passed if no block were ever confirmed | Its floors also hold for blocks that were confirmed before they got in | Stricter |
+| `no`, on `wrong-parent` | It took a loss for false if the winner's own answer came later in the record | The winner must have been sent before the loser's answer | A post with no rival still fails |
+| `included` and `unbeaten`, in the acts that cross features only | A revival frees the places of blocks that were not approved | Statuses from before a revival bind only up to the tips that it keeps | These acts are new. `revived` demands that every final block is kept |
+| `minute`, likewise | One team can lose to its rival for ever | A team's waits begin anew when it loses | Chains with one team never lose |
