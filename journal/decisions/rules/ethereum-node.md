@@ -11,8 +11,8 @@ ethrex answered a read of pruned state with another block's. One transaction cou
 | Run the rules natively after each block, and record their reads | Exact, but every transaction runs twice |
 | **Give ethrex's EVM a database that reads with the rules' trie** | **Chosen.** What it has read is the witness, so its size is known at every opcode. The same code makes the new root |
 
-The trie takes each node's place beside its hash, since ethrex files nodes by place. The node checks the hash of all that it reads.
-That also cures the wrong answers at their root: a pruned state gives another node, and so an error. A check before the read would not do, since the store writes a layer to disk before it forgets it.
+The trie takes each node's place beside its hash, since the disk files nodes by place. The node checks the hash of all that it reads there.
+That also cures the wrong answers at their root: a pruned state gives another node, and so an error. A check before the read would race with the pruning.
 
 The node's EVM may read less than revm. It never did in the 3,926 valid blocks of Ethereum's tests, and the inquiry below is there for when it does.
 
@@ -31,9 +31,40 @@ If the gateway refuses a block, an *inquiry* halves its transactions, and finds 
 
 **What is left.** A dropped transaction pays nothing. Its sender waits a minute, but many funded senders can keep other large transactions out, by bidding tips that they never pay.
 
+## The store
+
+The first version kept ethrex's store, and fed it our trie's writes. That was a wrong guess. Writing a state took more than building its block, since each write restarts a walk over the whole trie, to make a flat copy.
+Our trie did not update that copy, so ethrex's own tracing could have read stale values from it. That was found by reading, and never reproduced.
+
+Our store has only final blocks on disk. What later blocks have made is in memory, by hash, so a rollback does nothing there, and a request sees one unchanging list of blocks without a lock.
+ethrex's JSON-RPC went with its store, and so did its network crates and OpenSSL. It still supplies the EVM and the types.
+
+| each change by itself, on four busy cores | before | after |
+|---|---|---|
+| Our store: CPU time to write a swap | 625 to 1,146 µs | 91 |
+| Checking a lone send where it arrives, and not on another thread: CPU time to receive a transfer. The rate was 2,000 and then 3,000 a second, which flatters it | 300 µs | 208 |
+| Making the genesis with our trie, once: a million accounts | 200 s | 22 |
+| Hashing receipts beside the state | no gain could be seen | |
+
+On 32 quiet cores, with 2,300 swaps a second for 15 s, ethrex's store finalized 1,886 to 1,934 a second, and was back 7.2 to 9.2 s after a kill. [Today's figures](../../../ethereum/README.md#speed) are from the same sitting, in turns with those, but from loads of 120 s.
+
+## Speed, and its limits
+
+| limit | transfers/s | swaps/s | |
+|---|---|---|---|
+| `/prepare` runs one block at a time | 14,900 | 4,950 | from the spike's time for the module |
+| The bundle of 5 MiB, four times a second | 11,800 | | blocks ended at 2,963 transfers |
+| The time budget of 1 s, at the worst 20 ns a gas | | 2,480 | blocks ended at 621 swaps |
+| Reached | 9,000 in a burst | 2,285 | |
+
+**Swaps miss their p99.** The budget leaves them only 8% of room, so a backlog drains very slowly. They also ran first, and the guess is that the backlog began while validators still interpreted the module. That was not checked.
+The cure to try first is `--cpu-ms 2000` with twice the fuel. The root is that a swap is charged seven times what it takes, since gas does not tell its opcodes from `MULMOD`.
+
+Each block first declared all of the chain's time. Backers then counted 14 small blocks as 14 s of work, and refused them. It now declares twice its charge and 100 ms, and all only after a failure.
+
 ## Restarts and rollbacks
 
-ethrex syncs nothing, and keeps 128 states in memory. At 1,500 transfers a block, a restart would run 192,000 again. So the node has a synced log of blocks, and tells the store which state to write: always a final one, at most 800 million gas back.
+With 128 states in memory and 1,500 transfers in a block, a restart would run 192,000 again. So the state on disk is at most 800 million gas back, unless finality lags. Only the log of blocks is synced.
 The log has no witnesses. They are twenty times larger, and come out the same when a block is run again.
 
 The node has no code for `lost_to`. Whatever is proven final is taken, from the log or the gateway, and all else is rolled back. A transaction cannot run twice, so no body has to be kept on its parent.
@@ -49,4 +80,5 @@ The rules also refuse a fee of over 64 bits, and a block that is not in its shor
 - No route gives a body without its envelope, and no page spells the envelope out. A follower needs the crate `lattice-mail`.
 - `lattice devnet --chain` cannot set limits or keep an archive, so `lattice-evm devnet` registers the chain and starts a gateway itself.
 - The SDK's macro fixes an allocator that never frees, so the module has its own exports.
+- A gateway serves no quick proof by number yet, so `finalized` waits for the relay chain's.
 - `lattice submit --head` still runs rules that read the time, so the test's forger goes through a gateway.
