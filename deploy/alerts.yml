@@ -194,6 +194,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Blocks are damaged, or expired before they were archived. Link another archive to `import` inside this one, and restart."
 
+      - alert: LatticeGatewayArchiveNearlyFull
+        expr: gateway_archive_free_bytes < gateway_archive_size_bytes / 20 or predict_linear(gateway_archive_free_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: The archive's disk is nearly full, or will be in three days. Add room, since a full archive stops posts."
+
+      - alert: LatticeGatewayArchiveLacksInodes
+        expr: gateway_archive_free_inodes < gateway_archive_inodes / 20 or predict_linear(gateway_archive_free_inodes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: The archive's disk is running out of inodes, of which a block takes two. Grow it, or move the archive to XFS."
+
       - alert: LatticeGatewayHasTheOnlyCopy
         expr: gateway_only_copy_messages > 0
         labels: {severity: warn}

@@ -12,6 +12,7 @@ Nobody else has checked this list yet.
 | `a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip` | A repeat writes its lost file again, also in an outage | 200, and the file | A 200 still means a file |
 | `in_an_outage_only_a_repeat_is_answered` and `assert_waits`, of the core | The real gateway's tests demand 500 for a post that may repeat a stored block | 500 there, and 503 elsewhere | 503 was the stronger claim, and could be false |
 | `nothing_new_is_signed_before_a_quorum_has_listed` | No block is stored without that quorum, so the answer advises no force | It names the quorum | The wait and the force are as before |
+| `it_gives_out_no_sibling_of_a_block_that_was_included_…` | The tip's line tells a rival without its header | 500, or `contested` with that rival | Neither is a 200 |
 | `a_chain_of_100_ms_…`, of the core | A look is never older than its post | It keeps up at 80 ms, and at 110 ms with `current=false` | **It is weaker.** Bug 1790 stays open |
 | Two tests of old looks, and the simulator's checker | The same | No 250 ms of grace | Stricter |
 | `end_of_a_slow_block` | The core asks for the proof, and hands in no more | It counts both kinds of request, to 16 | The ends that it demands are the same |

@@ -1,15 +1,17 @@
 //! What an edge of the [producer's core](lattice_producer) needs for its deliveries and runs.
 
-use crate::{Client, Code, Error, RunError, Runner, Sign, Work, wire::ChainInfo};
+use crate::{
+    Client, Code, Error, RunError, Runner, Sign, Work,
+    remote::{carry, parse, read},
+    wire::ChainInfo,
+};
 use lattice_http::pass::{Pass, SignedPass};
 use lattice_mail::Opened;
 use lattice_producer::{
-    Run,
+    Output, Run,
     deliver::{BY_TERMS, Call, Links, Outcome, Request},
 };
-use lattice_protocol::{
-    ChainName, Head, RunTime, SignedHeader, SigningKey, TimedRules, ValidatorIndex,
-};
+use lattice_protocol::{ChainName, RunTime, SignedHeader, SigningKey, TimedRules, ValidatorIndex};
 use std::time::Instant;
 
 impl Client {
@@ -91,9 +93,22 @@ impl Client {
     }
 }
 
+impl Client {
+    /// The body of a read at a server that is no validator. Nothing in it is verified.
+    pub async fn get_elsewhere(&self, url: &str, limit: usize) -> Result<bytes::Bytes, Error> {
+        let request = self.0.http.get(url).timeout(self.0.config.transfer_time);
+        let response = carry(&self.0.reads, request).await?;
+        let (status, body) = (response.status(), read(response, limit).await?);
+        match status.is_success() {
+            true => Ok(body),
+            false => Err(parse(&body).map_or(Error::Foreign(status), Error::said)),
+        }
+    }
+}
+
 impl Runner {
     /// Blocks for as long as the rules run, and holds the block to its time. It verifies no letter.
-    pub fn run_job(&self, timed: &TimedRules, run: &Run) -> Result<Head, RunError> {
+    pub fn run_job(&self, timed: &TimedRules, run: &Run) -> Result<Output, RunError> {
         let (TimedRules { rules, cpu_ms: allowed_ms }, bundle) = (timed, run.bundle.bytes());
         let opened = run.has_mail.then(|| Opened::new(bundle)).transpose()?;
         let once = || match &opened {
@@ -101,14 +116,12 @@ impl Runner {
             None => self.run_plain(rules, run.parent_head, bundle.clone(), run.parts),
         };
         let work = Work { cpu_ms: run.cpu_ms, parts: run.parts };
-        if !run.is_suspect {
-            return Ok(Self::within(rules, (work, *allowed_ms), bundle.len(), once)?.head);
-        }
-        // Backers allow half as much again, but this machine may be faster than theirs.
         let declared_ms = work.cpu_ms.unwrap_or(u32::MAX).min(*allowed_ms);
         let time = RunTime::new(declared_ms, bundle.len() as u32, work.parts);
-        let (ran, took_ms) = Self::measure(rules, time, time.ms, once)?;
+        // Backers allow half as much again, but this machine may be faster than theirs.
+        let limit_ms = if run.is_suspect { time.ms } else { time.backing_limit_ms() };
+        let (ran, took_ms) = Self::measure(rules, time, limit_ms, once)?;
         let too_slow = RunError::TooSlow { took_ms, declared_ms, allowed_ms: *allowed_ms };
-        (took_ms <= time.ms).then_some(ran.head).ok_or(too_slow)
+        (took_ms <= limit_ms).then_some(Output::Head(ran.head, took_ms as u32)).ok_or(too_slow)
     }
 }

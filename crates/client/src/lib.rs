@@ -110,6 +110,8 @@ struct Shared {
     overdue: Semaphore,
     /// Sockets for surveys' other requests. A survey takes all that it may need before it begins.
     surveying: Semaphore,
+    /// The last look had no vouchers from a quorum in time.
+    lacks_quorum: std::sync::atomic::AtomicBool,
     turns: sizes::Turns,
     /// A tick whose certificates were recent, and when that was asked.
     recent_tick: Mutex<Option<(u64, Instant)>>,
@@ -151,6 +153,7 @@ impl Client {
             overdue: Semaphore::new(validator_set.thresholds().faulty()),
             surveying: Semaphore::new(config.survey_sockets),
             turns: sizes::Turns::new(validator_set.thresholds().size()),
+            lacks_quorum: Default::default(),
             recent_tick: Mutex::default(),
             wall: Default::default(),
             validator_set,

@@ -7,7 +7,7 @@ use crate::{Client, Code, Error, ProvenChain, sizes::Size, wire::Voucher};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_protocol::{ChainName, ValidatorIndex};
 use rand::seq::SliceRandom;
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{interval, sleep},
@@ -16,6 +16,7 @@ use tokio::{
 /// Validators that are asked for a newer proof at a time.
 const PROVERS: usize = 3;
 /// One validator may be within reach when a quorum is not, so after this a nonce is sent as well.
+/// Later looks send it at once, until a quorum answers first again.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Client {
@@ -34,15 +35,24 @@ impl Client {
         name: &ChainName,
         known: Option<ProvenChain>,
     ) -> Result<ProvenChain, Error> {
+        let patience = if self.0.lacks_quorum.load(Relaxed) { Duration::ZERO } else { PATIENCE };
+        let by_nonce = async {
+            sleep(patience).await;
+            self.0.lacks_quorum.store(true, Relaxed);
+            self.current_chain(name).await
+        };
+        let mut by_nonce = std::pin::pin!(by_nonce);
         let by_quorum = tokio::select! {
             settled = self.by_quorum(name, known) => settled,
-            chain = async { sleep(PATIENCE).await; self.current_chain(name).await } => return chain,
+            chain = &mut by_nonce => return chain,
         };
+        self.0.lacks_quorum.store(by_quorum.is_none(), Relaxed);
         match by_quorum {
             Some(Some(chain)) => Ok(chain),
             Some(None) => Err(Code::UnknownChain
                 .because(format!("no chain named {name} is registered"))
                 .into()),
+            None if patience.is_zero() => by_nonce.await,
             None => self.current_chain(name).await,
         }
     }

@@ -77,6 +77,11 @@ pub fn space(path: &Path) -> io::Result<[u64; 2]> {
     Ok([disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize)))
 }
 
+/// As [`space`], in files. Some file systems have no such limit.
+pub fn inodes(path: &Path) -> Option<[u64; 2]> {
+    rustix::fs::statvfs(path).ok().map(|it| [it.f_favail, it.f_files]).filter(|it| it[1] > 0)
+}
+
 /// The folder that holds `path`.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))

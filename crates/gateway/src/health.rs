@@ -27,14 +27,18 @@ impl Gateway {
             return Err(Code::Unavailable.because(format!("the gateway can run no rules: {why}")));
         }
         self.client.unless_contradicted()?;
-        self.is_synced(state).and(state.core.bar().map_or(Ok(()), Err))
+        self.is_synced(state).and(self.bar(state).map_or(Ok(()), Err))
+    }
+
+    fn bar(&self, state: &State) -> Option<Problem> {
+        state.core.bar().filter(|_| self.following.is_none())
     }
 
     pub(super) async fn log_bars(&self) -> Infallible {
         let mut last = None;
         loop {
-            self.until(Duration::MAX, |state| state.core.bar() != last).await;
-            last = self.state.borrow().core.bar();
+            self.until(Duration::MAX, |state| self.bar(state) != last).await;
+            last = self.bar(&self.state.borrow());
             match &last {
                 Some(why) => tracing::warn!("posts are refused: {why}"),
                 None => tracing::info!("the chain's terms allow posts again"),
@@ -83,6 +87,9 @@ impl Gateway {
             let rate = rate_in_words(terms.interval_ms, terms.burst);
             if *next != rate {
                 *next = format!("{next}, within {rate}");
+            }
+            if let Some(short) = state.core.shortage(terms) {
+                *next = format!("{next}; {short}");
             }
         }
         if let Some(why) =

@@ -77,6 +77,10 @@ pub struct Config {
 pub enum Error {
     #[error("{0} is not loopback, so the gateway needs a token: it signs whatever it is sent")]
     NeedsToken(SocketAddr),
+    #[error(
+        "a gateway has blocks queued in {0}, which a follower would drop. Give it another directory"
+    )]
+    HasAQueue(PathBuf),
     #[error("the listener has no address: {0}")]
     Listener(#[from] io::Error),
     #[error(transparent)]
@@ -104,6 +108,7 @@ struct Gateway {
 struct Shared {
     chain: ChainName,
     key: SigningKey,
+    following: Option<Following>,
     state: watch::Sender<State>,
     is_broken: watch::Sender<bool>,
     edge: edge::Edge,
@@ -113,6 +118,7 @@ struct Shared {
     archive: Option<Arc<archive::Archive>>,
     office: Arc<mail::Office>,
     room: server::metrics::DiskMetrics,
+    archive_room: Option<server::metrics::DiskMetrics>,
     limits: Arc<server::Limits>,
     /// Posts get to the core in the order in which their bodies have arrived.
     turn: Mutex<()>,
@@ -145,10 +151,39 @@ pub fn serve_through(
     config: Config,
     door: impl Into<Door>,
 ) -> BoxFuture<'static, Result<(), Error>> {
-    fn boxed(client: Client, config: Config, door: Door) -> BoxFuture<'static, Result<(), Error>> {
-        Box::pin(start::run(client, config, door))
+    boxed(client, config, None, door.into())
+}
+
+/// A gateway without a key. It takes no posts, and anybody may read.
+#[derive(Clone)]
+pub struct Following {
+    /// The URL of another follower, from whose archive it fills its own.
+    pub source: Option<String>,
+}
+
+impl Following {
+    /// As [`serve`]. Its archive is in `archive`.
+    pub fn serve(
+        self,
+        (validator_set, chain): (Arc<ValidatorSet>, ChainName),
+        [data, archive]: [PathBuf; 2],
+        door: Door,
+    ) -> BoxFuture<'static, Result<(), Error>> {
+        let (client, producer) = (Client::new(validator_set.clone()), Seed(rand::random()));
+        let ((token, force_block, senders), archive) = (Default::default(), Some(archive));
+        let config =
+            Config { validator_set, chain, producer, data, token, force_block, archive, senders };
+        boxed(client, config, Some(self), door)
     }
-    boxed(client, config, door.into())
+}
+
+fn boxed(
+    client: Client,
+    config: Config,
+    following: Option<Following>,
+    door: Door,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(start::run(client, config, following, door))
 }
 
 fn modify<V, T>(watched: &watch::Sender<V>, change: impl FnOnce(&mut V) -> T) -> T {

@@ -22,7 +22,21 @@ impl Gateway {
             metric("gateway_archive_lost_blocks", "Those that expired before they were", lost),
             self.office.metrics(),
             self.room.text(),
+            self.archive_room(),
         ]
         .concat()
+    }
+
+    fn archive_room(&self) -> String {
+        let [bytes, inodes] = self.archive_room.as_ref().map(|it| it.newest()).unwrap_or_default();
+        let bytes = bytes.map(|[free, all]| {
+            metric("gateway_archive_free_bytes", "Room left on the archive's disk", free)
+                + &metric("gateway_archive_size_bytes", "The size of that disk", all)
+        });
+        let inodes = inodes.map(|[free, all]| {
+            metric("gateway_archive_free_inodes", "Files that fit there. A block takes two", free)
+                + &metric("gateway_archive_inodes", "All the files that it can hold", all)
+        });
+        bytes.unwrap_or_default() + &inodes.unwrap_or_default()
     }
 }

@@ -49,7 +49,15 @@ const LONGEST_WAIT_MS: u64 = 600_000;
 )]
 struct Document;
 
+#[derive(OpenApi)]
+#[openapi(info(title = "Lattice Relay follower", description = "Serves one chain's history."))]
+struct Follower;
+
 pub(super) fn router(gateway: &Arc<Gateway>, token: Option<String>) -> Router {
+    let site = Site { reads: Arc::new(Newest(gateway.clone())), limits: gateway.limits.clone() };
+    if gateway.following.is_some() {
+        return site.router(Router::new(), Follower::openapi());
+    }
     let mut document = Document::openapi();
     document.merge(crate::mail::Document::openapi());
     if token.is_some() {
@@ -59,8 +67,7 @@ pub(super) fn router(gateway: &Arc<Gateway>, token: Option<String>) -> Router {
     }
     let own = crate::mail::routes().route("/v1/chains/{name}/blocks", post(post_block));
     let token = token.map(|token| blake3::hash(token.as_bytes()));
-    Site { reads: Arc::new(Newest(gateway.clone())), limits: gateway.limits.clone() }
-        .router(own.with_state(gateway.clone()), document)
+    site.router(own.with_state(gateway.clone()), document)
         .layer(middleware::from_fn_with_state(token, guard))
 }
 
@@ -122,7 +129,8 @@ struct Options {
     rules: Option<Wanted>,
     /// In how many parts validators check it at once, up to 8. By default one.
     parts: Option<PartCount>,
-    /// Its CPU time on the reference core. By default, and at most, all that the chain is allowed.
+    /// Its CPU time on the reference core. At most all that the chain is allowed. By default that too,
+    /// unless the chain has reserved a lower mean: the gateway then measures it.
     #[param(value_type = Option<u32>, minimum = 1)]
     cpu_ms: Option<NonZeroU32>,
     /// Whether to go by all that is final now, as by default. `false` is for a chain's only producer.

@@ -72,7 +72,13 @@ impl Reads for Newest {
         number: Option<u64>,
         hash: Option<Digest>,
     ) -> Result<TimedRules, Problem> {
-        self.0.across(|it| async move { Reads::rules(&*it, name, number, hash).await }).await
+        let read = |it: Arc<Gateway>| async move {
+            match it.kept_rules(name, number, hash).await? {
+                Some(rules) => Ok(rules),
+                None => Reads::rules(&*it, name, number, hash).await,
+            }
+        };
+        self.0.across(read).await
     }
 
     async fn final_block(

@@ -1,7 +1,7 @@
 //! Opening the data directory, and the tasks that run beside the core.
 
 use crate::{
-    Config, DiskError, Error, Folder, Gateway, Shared, State,
+    Config, DiskError, Error, Folder, Following, Gateway, Shared, State,
     archive::Archive,
     backups,
     edge::{Edge, Queues},
@@ -25,10 +25,15 @@ use tokio::sync::{Semaphore, broadcast, watch};
 const STAGE_BACKLOG: usize = 256;
 const FOLDER_CHECK: Duration = Duration::from_millis(500);
 
-pub(crate) async fn run(client: Client, mut config: Config, door: Door) -> Result<(), Error> {
+pub(crate) async fn run(
+    client: Client,
+    mut config: Config,
+    following: Option<Following>,
+    door: Door,
+) -> Result<(), Error> {
     let (address, token) =
         (door.listener.local_addr()?, config.token.take().filter(|it| !it.is_empty()));
-    if !address.ip().is_loopback() && token.is_none() {
+    if !address.ip().is_loopback() && token.is_none() && following.is_none() {
         return Err(Error::NeedsToken(address));
     }
     let Config { validator_set, chain, data, .. } = &config;
@@ -54,7 +59,7 @@ pub(crate) async fn run(client: Client, mut config: Config, door: Door) -> Resul
         )?;
     }
     let (senders, forced) = (std::mem::take(&mut config.senders), config.force_block);
-    let (shared, queues) = blocking(move || open(folder, &config)).await?;
+    let (shared, queues) = blocking(move || open(folder, &config, following)).await?;
     let gateway = Gateway::in_epoch(client, shared.into()).await;
     gateway.open_office(&gateway.folder.root, senders, import.has_left_out).await?;
     gateway.knock();
@@ -67,7 +72,11 @@ pub(crate) async fn run(client: Client, mut config: Config, door: Door) -> Resul
     }
 }
 
-fn open(folder: Folder, config: &Config) -> Result<(Shared, Queues), DiskError> {
+fn open(
+    folder: Folder,
+    config: &Config,
+    following: Option<Following>,
+) -> Result<(Shared, Queues), Error> {
     let Config { validator_set, chain, producer, data, force_block, archive, .. } = config;
     let archive = archive.as_ref().map(|root| Archive::open_for(data, root, validator_set, chain));
     let (archive, folder) = (archive.transpose()?.map(Arc::new), Arc::new(folder));
@@ -75,19 +84,25 @@ fn open(folder: Folder, config: &Config) -> Result<(Shared, Queues), DiskError> 
     let ((log, records), key) = (Log::open(folder.clone())?, SigningKey::new(producer));
     let core = Producer::new(chain.clone(), key.clone(), rand::random(), records);
     let core = core.from_turn(UNIX_EPOCH.elapsed().map_or(0, |it| it.as_micros() as u64));
-    let (edge, queues) = Edge::new();
+    let core = if following.is_some() { core.following() } else { core.forcing(*force_block) };
+    let ((edge, queues), inheritance) = (Edge::new(), Inheritance::read(data)?);
+    if following.is_some() && log.first_queued().or(inheritance.first_queued()).is_some() {
+        return Err(Error::HasAQueue(data.clone()));
+    }
     let shared = Shared {
         chain: chain.clone(),
         key,
-        state: watch::Sender::new(State::new(core.forcing(*force_block))),
+        following,
+        state: watch::Sender::new(State::new(core)),
         is_broken: Default::default(),
         edge,
         folder,
         log: log.into(),
-        inheritance: Inheritance::read(data)?,
+        inheritance,
         archive,
         office: Default::default(),
         room: server::metrics::DiskMetrics::watch(data.clone()),
+        archive_room: config.archive.clone().map(server::metrics::DiskMetrics::watch),
         limits: Default::default(),
         turn: Default::default(),
         places: Semaphore::new(posts::PLACES).into(),
@@ -118,10 +133,11 @@ async fn work(gateway: &Arc<Gateway>, forced: Option<u64>) -> DiskError {
         never = gateway.keep_polling() => match never {},
         never = gateway.keep_retiring() => match never {},
         never = gateway.post_inherited(forced) => match never {},
-        never = gateway.tend_mail() => match never {},
+        never = gateway.tend_mail(), if gateway.following.is_none() => match never {},
         never = gateway.probe_disk() => match never {},
         never = gateway.fill_archive() => match never {},
         never = gateway.mend_archive() => match never {},
+        never = gateway.keep_rules() => match never {},
         never = gateway.guard_against_rollback() => match never {},
         never = gateway.remember_moves() => match never {},
         never = gateway.log_outages() => match never {},

@@ -227,6 +227,7 @@ impl Run {
 #[derive(Clone, Copy, Debug)]
 pub enum Output {
     ChunkRoot(Digest),
-    Head(Head),
+    /// With the milliseconds that a backer would count.
+    Head(Head, u32),
     Done,
 }

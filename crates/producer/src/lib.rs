@@ -18,8 +18,10 @@ mod queue;
 mod quick;
 mod record;
 pub mod recover;
+mod shortage;
 mod sign;
 mod terms;
+mod timing;
 mod view;
 mod wants;
 
@@ -61,6 +63,7 @@ pub struct Producer {
     quick: quick::QuickProofs,
     looks: Looks,
     spent: Spent,
+    timing: timing::Timing,
     path: Path,
     recovery: Recovery,
     /// The posts that wait for their replies, oldest first.
@@ -110,6 +113,7 @@ impl Producer {
             quick: Default::default(),
             looks: Looks::default(),
             spent: Spent::default(),
+            timing: Default::default(),
             path: Path::default(),
             recovery: Recovery::default(),
             arrivals: Vec::new(),

@@ -10,6 +10,7 @@ use crate::{
     record::{Cause, PostId, Record, Signed},
     sign::Draft,
     terms,
+    timing::Declared,
     view::Proven,
 };
 use lattice_protocol::{BlockId, Digest, Line, Tip};
@@ -140,6 +141,7 @@ impl Producer {
             let Signed { epoch, header, .. } = &block.signed;
             *epoch == proven.epoch()
                 && header.extends(&parent.tip)
+                && !self.timing.is_declined(post.number, block.id)
                 && terms::allows(&proven.chain, parent, header)
         });
         if let Some(block) = fitting {
@@ -172,6 +174,13 @@ impl Producer {
         self.log.durable(block.written)?;
         let Ok(Answer::Bundle(bundle)) = self.asks.want(read)? else { return None };
         let is_same_run = (header.parent_head, header.rules) == (parent.tip.head, terms.hash);
+        let declared = if self.timing.is_declined(post.number, block.id) {
+            Declared::Fixed(wishes.cpu_ms)
+        } else if is_same_run || header.cpu_ms == wishes.cpu_ms {
+            Declared::Fixed(header.cpu_ms)
+        } else {
+            Declared::Measured
+        };
         let draft = Draft {
             turn: *turn,
             post,
@@ -180,6 +189,7 @@ impl Producer {
             bundle,
             wishes: *wishes,
             head: is_same_run.then_some(header.head),
+            declared,
             mail: header.mail.clone(),
         };
         match self.sign(proven, draft)? {

@@ -4,6 +4,7 @@ use crate::{
     Producer,
     event::{Job, Output, Run},
     record::{Bundle, PostId, Signed, Wishes},
+    timing::Declared,
     view::Proven,
 };
 use lattice_http::{Code, Problem};
@@ -18,6 +19,7 @@ pub(crate) struct Draft {
     pub wishes: Wishes,
     /// Without it, the rules are run.
     pub head: Option<Head>,
+    pub declared: Declared,
     pub mail: Option<Box<Mail>>,
 }
 
@@ -38,25 +40,30 @@ impl Producer {
         proven: &Proven,
         draft: Draft,
     ) -> Option<Result<Signed, Problem>> {
-        let Draft { turn, post, parent, terms, bundle, wishes, head, mail } = draft;
+        let Draft { turn, post, parent, terms, bundle, wishes, head, declared, mail } = draft;
         let rules = terms.hash;
         let (number, Wishes { cpu_ms, parts, .. }) = (post.number, wishes);
         let encoded = self.encode(proven, &bundle);
-        let ran = head.map(|head| Ok(Output::Head(head))).or_else(|| {
+        let head = head.filter(|_| matches!(declared, Declared::Fixed(_)));
+        let ran = head.map(|head| Ok(Output::Head(head, 0))).or_else(|| {
             let (bundle, parent_head) = (bundle.clone(), parent.head);
             let (has_mail, is_suspect) = (mail.is_some(), false);
             let run =
                 Run { bundle, number, rules, parent_head, cpu_ms, parts, has_mail, is_suspect };
             self.jobs.want(Job::Rules(run))
         });
-        let (head, chunk_root) = match (ran?, encoded?) {
-            (Ok(Output::Head(head)), Ok(Output::ChunkRoot(root))) => (head, root),
+        let (head, took_ms, chunk_root) = match (ran?, encoded?) {
+            (Ok(Output::Head(head, ms)), Ok(Output::ChunkRoot(root))) => (head, ms, root),
             (Err(why), _) | (_, Err(why)) => return Some(Err(why)),
             _ => panic!("the edge has given the output of another job"),
         };
         if wishes.head.is_some_and(|wished| wished != head) {
             return Some(Err(Code::WrongHead.because(format!("its head would be {head}"))));
         }
+        let cpu_ms = match declared {
+            Declared::Fixed(cpu_ms) => cpu_ms,
+            Declared::Measured => self.timing.declare(proven, number, &terms, took_ms),
+        };
         let header = Header {
             chain: self.chain.clone(),
             number,

@@ -153,17 +153,25 @@ fn serve(args: Serve, tls: crate::tls::Options) -> anyhow::Result<()> {
         archive: args.archive,
         senders: args.senders.unwrap_or_default(),
     };
+    listen(args.listen, |listener| lattice_gateway::serve(config, Door { tls, ..listener.into() }))
+}
+
+/// Serves until a signal comes.
+pub(super) fn listen<F: Future<Output = Result<(), lattice_gateway::Error>>>(
+    address: SocketAddr,
+    serve: impl FnOnce(TcpListener) -> F,
+) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(threads).enable_all().build()?.block_on(async {
-        let listener = TcpListener::bind(args.listen).await.with_context(|| {
-            format!("cannot listen on {}; free that port, or give another to --listen", args.listen)
+        let listener = TcpListener::bind(address).await.with_context(|| {
+            format!("cannot listen on {address}; free that port, or give another to --listen")
         })?;
         let stop = lattice_node::stop_signal()?;
         let runtimes = [tokio::runtime::Handle::current()];
         // All that it has accepted is on disk, so it may stop at any moment.
         tokio::select! {
-            ended = lattice_gateway::serve(config, Door { tls, ..listener.into() }) => Ok(ended?),
+            ended = serve(listener) => Ok(ended?),
             () = stop => Ok(()),
             never = lattice_node::keep_disk_threads(&runtimes) => match never {},
         }

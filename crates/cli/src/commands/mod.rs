@@ -28,6 +28,7 @@ mod devnet;
 mod doctor;
 mod drill;
 mod fetch;
+mod follow;
 mod gateway;
 mod init;
 mod keygen;
@@ -49,6 +50,7 @@ commands! {
     Keygen => keygen,
     Chain => chain,
     Gateway => gateway,
+    Follow => follow,
     Submit => submit,
     Status => status,
     Watch => watch,

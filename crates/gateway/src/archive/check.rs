@@ -108,7 +108,10 @@ impl Gateway {
     async fn check(&self, archive: &Archive, filler: &Filler<'_>, number: u64) -> Duration {
         let began = Instant::now();
         let read = move |it: &Archive, network: &_| match it.by_number(network, number)? {
-            Some(kept) => it.bundle(network, kept.header.id()),
+            Some(kept) => {
+                it.note_rules(&kept.header);
+                it.bundle(network, kept.header.id())
+            }
             None => Ok(None),
         };
         let (is_read, work) = (self.in_archive(read).await.is_ok(), began.elapsed());

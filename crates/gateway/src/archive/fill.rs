@@ -39,6 +39,11 @@ impl Gateway {
                 _ => sleep(PAUSE).await,
             }
         };
+        self.copy_source(archive).await;
+        tokio::join!(self.keep_filling(archive), self.keep_copying_source(archive)).0
+    }
+
+    async fn keep_filling(&self, archive: &Archive) -> Infallible {
         let filler = Filler::new(self, archive);
         loop {
             let newest = self.final_number();

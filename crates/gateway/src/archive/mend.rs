@@ -107,6 +107,7 @@ impl Archive {
                 }
             }
         }
+        unread.or_default(self.import_rules(&source));
         let mut epoch = 0;
         for number in unread.names::<u64>(&source.root.join("final")) {
             let own = self.proof(network, number).ok().flatten();

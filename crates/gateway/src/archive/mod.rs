@@ -7,6 +7,7 @@
 //! | `final/THOUSANDS/NUMBER.json` | the finality proof. It is written after the block's file |
 //! | `final/THOUSANDS/NUMBER.alone.json` | the proof of a block whose bundle was not to be had |
 //! | `final/THOUSANDS/NUMBER.implied` | nothing. The proof had expired, but the block is here, and its child names it |
+//! | `rules/HASH` | rules that its blocks name, or that were scheduled, as JSON |
 //! | `import` | another archive, or a link to one, that the operator has put there. It is only read |
 //!
 //! No file changes its meaning, and each is verified when it is read.
@@ -16,6 +17,8 @@ mod check;
 mod fill;
 mod mend;
 mod reads;
+mod rules;
+mod source;
 mod writer;
 
 pub(crate) use reads::or_network;
@@ -50,6 +53,7 @@ pub(crate) struct Archive {
     root: PathBuf,
     chain: ChainName,
     numbers: Mutex<Numbers>,
+    named: Mutex<rules::Named>,
     readers: Arc<Semaphore>,
     lock: File,
     /// Whether the folder `import` has been read. Each further try is told too.
@@ -133,9 +137,9 @@ impl Archive {
 
     /// It is only read unless `lock` is its `owner`.
     fn at(root: &Path, chain: &ChainName, lock: File) -> Self {
-        let ((numbers, is_imported), readers) =
+        let ((numbers, named, is_imported), readers) =
             (Default::default(), Semaphore::new(READERS).into());
-        Self { root: root.into(), chain: chain.clone(), numbers, readers, lock, is_imported }
+        Self { root: root.into(), chain: chain.clone(), numbers, named, readers, lock, is_imported }
     }
 
     /// Keeps a block that is final, or may be.
@@ -148,6 +152,7 @@ impl Archive {
         let json = proof.map(|it| serde_json::to_vec(it).expect("a proof is plain data"));
         self.write(&self.final_path(number, kind), &json.unwrap_or_default())?;
         self.numbers.lock().note(number, kind);
+        proof.inspect(|it| self.note_rules(&it.header));
         Ok(())
     }
 

@@ -37,16 +37,18 @@ impl Archive {
         Ok(header.filter(|header| header.id() == id).zip(Some(file)))
     }
 
+    pub(super) fn is_proof(&self, network: &ValidatorSet, number: u64, proof: &Proof) -> bool {
+        (&proof.header.chain, proof.header.number) == (&self.chain, number)
+            // It was taken while its epoch served.
+            && proof.anchor.is_none() && proof.verify_from(network, 1).is_ok()
+    }
+
     pub(super) fn proof(
         &self,
         network: &ValidatorSet,
         number: u64,
     ) -> Result<Option<Proof>, DiskError> {
-        let holds = |it: &Proof| {
-            (&it.header.chain, it.header.number) == (&self.chain, number)
-                // It was taken while its epoch served.
-                && it.anchor.is_none() && it.verify_from(network, 1).is_ok()
-        };
+        let holds = |it: &Proof| self.is_proof(network, number, it);
         for path in [WHOLE, ALONE].map(|kind| self.final_path(number, kind)) {
             let Some(json) = if_there(&path, fs::read(&path))? else { continue };
             match serde_json::from_slice(&json).ok().filter(holds) {
@@ -134,7 +136,7 @@ impl Archive {
 /// What the archive has, if there is one.
 type Found<T> = Result<Option<T>, Problem>;
 
-enum Sought<T> {
+pub(super) enum Sought<T> {
     Decided(Option<T>),
     Undecided,
 }
@@ -198,7 +200,7 @@ impl Gateway {
     }
 
     /// Verifying takes a core, so readers take turns. One who hangs up keeps its turn until the work ends.
-    async fn read_archive<T: Send + 'static>(
+    pub(super) async fn read_archive<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Sought<T>, DiskError> + Send + 'static,
     ) -> Found<T> {

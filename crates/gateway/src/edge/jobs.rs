@@ -30,7 +30,7 @@ impl Gateway {
             Job::Rules(run) => {
                 let rules = self.rules_soon(run.number, run.rules).await?;
                 let (client, _turn) = (self.client.clone(), self.edge.cores.acquire().await);
-                Ok(Output::Head(blocking(move || client.runner().run_job(&rules, &run)).await?))
+                Ok(blocking(move || client.runner().run_job(&rules, &run)).await?)
             }
             Job::Stage(bundle) => self.stage(bundle).await.map(|()| Output::Done),
             Job::Vet { bundle, number, parent, rules, parts } => {

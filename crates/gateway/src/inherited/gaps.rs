@@ -80,7 +80,7 @@ impl Gateway {
         let head = match wishes.head {
             Some(head) => head,
             None => match self.output(Job::Rules(run)).await {
-                Ok(Output::Head(head)) => head,
+                Ok(Output::Head(head, _)) => head,
                 Err(why) if why.code.is_passing() => return Err(why),
                 _ => return Ok(false),
             },

@@ -97,7 +97,10 @@ async fn it_gives_out_no_sibling_of_a_block_that_was_included_during_the_post() 
     });
     let on_origin = format!("parent={ZEROS}");
     let (status, body) = gateway.post_as_is(&on_origin, "\0\0\0\0\0\0\0\0").await;
-    assert_eq!(status, 500, "{body}");
+    // It may hear of the rival before it gives the rules up.
+    if status != 500 {
+        crate::stand_in::assert_contested((status, body), BlockId([1; 32]));
+    }
 }
 
 /// The other nine have the rival, and are too busy to say so.

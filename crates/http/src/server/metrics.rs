@@ -43,16 +43,17 @@ pub fn from_registry(text: &str) -> String {
 
 /// The room on a data directory's disk. A thread of its own measures it, since a dying disk may never
 /// answer, and anybody may ask for metrics.
-pub struct DiskMetrics(Arc<Mutex<Option<[u64; 2]>>>);
+pub struct DiskMetrics(Arc<Mutex<[Option<[u64; 2]>; 2]>>);
 
 impl DiskMetrics {
     pub fn watch(folder: PathBuf) -> Self {
-        let newest = Arc::new(Mutex::new(lattice_files::space(&folder).ok()));
+        let measure = move || [lattice_files::space(&folder).ok(), lattice_files::inodes(&folder)];
+        let newest = Arc::new(Mutex::new(measure()));
         let watched = Arc::downgrade(&newest);
         let started = thread::Builder::new().spawn(move || {
             while let Some(newest) = watched.upgrade() {
                 thread::sleep(MEASURE_EVERY);
-                let space = lattice_files::space(&folder).ok();
+                let space = measure();
                 *newest.lock() = space;
             }
         });
@@ -60,8 +61,13 @@ impl DiskMetrics {
         Self(if started.is_ok() { newest } else { Arc::default() })
     }
 
+    /// The free bytes and all, and the same of inodes.
+    pub fn newest(&self) -> [Option<[u64; 2]>; 2] {
+        *self.0.lock()
+    }
+
     pub fn text(&self) -> String {
-        let Some([free, size]) = *self.0.lock() else { return String::new() };
+        let [Some([free, size]), _] = self.newest() else { return String::new() };
         metric("lattice_disk_free_bytes", "Room left on the data directory's disk", free)
             + &metric("lattice_disk_size_bytes", "The size of that disk", size)
     }

@@ -62,8 +62,9 @@ impl Producer {
         let vet = Job::Vet { bundle: bundle.clone(), number, parent: parent.id, rules, parts };
         let vetted = self.check_if(post.needs_vetting, vet);
         let turn = self.queue.next_turn();
-        let signed =
-            self.sign(proven, Draft { turn, post: id, parent, terms, bundle, wishes, head, mail });
+        let declared = self.declared(proven, wishes, &terms);
+        let draft = Draft { turn, post: id, parent, terms, bundle, wishes, head, declared, mail };
+        let signed = self.sign(proven, draft);
         vetted?;
         Ok(signed.ok_or(Halt::Works)??)
     }

@@ -44,13 +44,25 @@ impl Producer {
         let why = if !terms::is_within_queue(chain, number) {
             format!("{most} blocks are waiting to be final")
         } else if interval_ms < CREDIT_MS && self.rate_wait_ms(chain) > CREDIT_MS {
-            format!("the blocks that wait take over {} s at the chain's rate", CREDIT_MS / 1000)
+            let short = self.shortage(chain).unwrap_or_else(|| {
+                format!("that is a block in {interval_ms} ms: ask the registrar for a lower --interval-ms")
+            });
+            format!(
+                "the blocks that wait take over {} s at the chain's rate; {short}",
+                CREDIT_MS / 1000
+            )
         } else {
             return Ok(());
         };
         // A chain that is being lent to has room again long before its next interval.
         let pause_ms = if chain.granted_ms > 0 { interval_ms.min(GRANT_MS) } else { interval_ms };
         Err(Code::Busy.because(why).retry_in(pause_ms))
+    }
+
+    /// What the heaviest block that waits is short of, if that is more than its chain's interval.
+    pub fn shortage(&self, chain: &ChainInfo) -> Option<String> {
+        let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));
+        crate::shortage::shortage(chain, waiting.max_by_key(|it| weight_ms(chain, it))?)
     }
 
     /// How long a new block would wait for the chain's rate.

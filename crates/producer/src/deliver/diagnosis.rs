@@ -56,14 +56,19 @@ impl Producer {
     fn by_runs(&mut self, proven: &Proven, delivery: &Delivery, bundle: &Bundle) -> Option<Cause> {
         let too_slow = |whom| Cause::Slow(format!("it is too slow for its backers: {whom}"));
         let slow_backers = delivery.slow_backers();
-        if slow_backers > proven.validator_set.thresholds().faulty() {
+        let (header, faulty) = (&delivery.header.body, proven.validator_set.thresholds().faulty());
+        let stated = self.queue.get(PostId::of(header))?.newest().signed.wishes.cpu_ms;
+        if stated.is_none() && header.cpu_ms.is_some() && slow_backers > faulty.min(1) {
+            self.timing.decline(header);
+            self.is_due(self.now.ms() + 1);
+            return None;
+        } else if slow_backers > faulty {
             return Some(too_slow("more than a third of the validators have declined it".into()));
         }
         let is_suspect = slow_backers >= MOST_BACKERS;
         (delivery.is_accused || is_suspect).then_some(())?;
-        let header = &delivery.header.body;
         match self.jobs.want(Job::Rules(Run::of(header, bundle.clone(), is_suspect)))? {
-            Ok(Output::Head(found)) if found != header.head => {
+            Ok(Output::Head(found, _)) if found != header.head => {
                 Some(Cause::Flaw(format!("wrong head: the chain's rules give {found}")))
             }
             Err(why) if why.code == Code::InvalidBlock => Some(Cause::Flaw(why.detail)),

@@ -53,6 +53,8 @@ pub(crate) struct Recovery {
     /// When a reader first met a stray, if the lists have not been read since.
     suspected: Option<Moment>,
     forced: Option<u64>,
+    /// It signs nothing, so it takes nothing up.
+    is_idle: bool,
 }
 
 /// Why block `number` may not be signed yet, and the operator's way out.
@@ -74,6 +76,12 @@ impl Producer {
         self
     }
 
+    /// For one who only follows the chain.
+    pub fn following(mut self) -> Self {
+        (self.recovery.survey, self.recovery.is_idle) = (Survey::Done, true);
+        self
+    }
+
     /// An operator's leave to sign a block with this number, although another may be stored there or have
     /// a damaged record. It counts only if that number is the first for
     /// which the gateway would wait.
@@ -91,6 +99,9 @@ impl Producer {
 
     /// Call it once the path is traced.
     pub(crate) fn recover(&mut self, proven: &Proven) {
+        if self.recovery.is_idle {
+            return;
+        }
         let first = PostId::first_at(self.view.final_tip(proven).number);
         self.recovery.held = self.recovery.held.split_off(&first);
         self.recovery.flawed = self.recovery.flawed.split_off(&(first.number, BlockId::ZERO));

@@ -93,7 +93,7 @@ impl Producer {
             return Finding::Flawed;
         }
         match self.jobs.want(Job::Rules(Run::of(header, bundle.clone(), false))) {
-            Some(Ok(Output::Head(found))) if found == header.head => Finding::Sound(bundle),
+            Some(Ok(Output::Head(found, _))) if found == header.head => Finding::Sound(bundle),
             // Its backers may have been faster than this machine. If not, its delivery will drop it.
             Some(Err(why)) if why.code == Code::TooSlow => Finding::Sound(bundle),
             Some(Err(why)) if why.code.is_passing() => Finding::Unknown,

@@ -79,3 +79,43 @@ fn a_certificate_breaks_off_the_extra_hand_ins_and_the_end_all_others() {
     bench.run(100);
     assert_eq!(bench.withdrawn[1..], calls[1..3]);
 }
+
+/// The bench's rules take a millisecond for each byte.
+#[test]
+fn a_chain_with_a_low_mean_declares_what_is_measured_until_backers_decline_that() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.queue(["a"])[0].cpu_ms, None, "it would gain nothing");
+    let mut bench = Bench::new();
+    bench.chain.allowance.reservation.mean_cpu_ms = Some(4);
+    bench.run(100);
+    let [heavy, light] = bench.queue(["12345678", "a"]);
+    assert_eq!([heavy.cpu_ms, light.cpu_ms], [Some(10), Some(4)]);
+    while bench.status(&heavy).replaces.is_none() {
+        for call in std::mem::take(&mut bench.calls) {
+            let code = if call.block == heavy.id() { Code::TooSlow } else { Code::Busy };
+            bench.handle(Event::Called(call, Outcome::Failed(Some(code.because("so they say")))));
+        }
+        bench.run(100);
+        assert!(bench.now_ms < 20_000);
+    }
+    let [wary] = bench.queue(["87654321"]);
+    let [heavy, light] = [&heavy, &light].map(|it| bench.status(it));
+    assert_eq!([heavy.stage, light.stage], [Stage::Received; 2]);
+    assert_eq!([heavy.header.cpu_ms, light.header.cpu_ms, wary.cpu_ms], [None, Some(4), Some(32)]);
+}
+
+#[test]
+fn a_429_names_the_resource_that_is_short() {
+    let mut bench = Bench::new();
+    bench.chain.allowance.reservation.mean_cpu_ms = Some(4);
+    bench.run(100);
+    let heavy =
+        Post { wishes: Wishes { cpu_ms: Some(100), ..Wishes::default() }, ..post("a", None) };
+    let refusal =
+        std::iter::repeat_with(|| bench.ask(heavy.clone())).find_map(Result::err).unwrap();
+    assert_eq!(refusal.code, Code::Busy);
+    assert!(
+        refusal.detail.contains("100 ms of CPU time, and its chain has reserved a mean of 4"),
+        "{refusal}"
+    );
+}

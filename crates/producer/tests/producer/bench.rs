@@ -274,6 +274,9 @@ fn output(job: Job) -> Result<Output, Problem> {
         Job::Encode { bundle, .. } => Ok(Output::ChunkRoot(bundle.hash())),
         Job::Stage(_) | Job::Vet { .. } => Ok(Output::Done),
         Job::Rules(run) if run.bundle.bytes() == INVALID => Err(Code::InvalidBlock.because("no")),
-        Job::Rules(run) => Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle))),
+        Job::Rules(run) => {
+            let took_ms = run.bundle.bytes().len() as u32;
+            Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle), took_ms))
+        }
     }
 }

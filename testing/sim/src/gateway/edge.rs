@@ -291,7 +291,7 @@ impl Edge {
                 let terms = schedule.into_iter().flatten().find(|it| it.hash == run.rules);
                 let (head, time) = bodies
                     .run(run, terms.ok_or(Code::Unavailable.because("nobody gives those rules"))?);
-                (head.map(Output::Head), time)
+                (head.map(|head| Output::Head(head, time.as_millis() as u32)), time)
             }
         };
         if home.site.setup.hardware.is_some() {
