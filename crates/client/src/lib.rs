@@ -14,6 +14,7 @@ mod copies;
 mod deliver;
 mod draft;
 mod epochs;
+mod glances;
 mod groups;
 mod hand_in;
 mod history;
@@ -52,6 +53,7 @@ pub use chain_updates::Basis;
 pub use connections::connections;
 pub use deliver::{Progress, Undelivered, is_saved};
 pub use draft::{Draft, Work, chunk_root_among, describes};
+pub use glances::Glimpse;
 pub use hand_in::Sign;
 pub use lattice_http::{Code, Problem, pass, wire};
 pub use lattice_producer::{

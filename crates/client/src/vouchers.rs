@@ -3,11 +3,14 @@
 //! Each validator names the newest tips and terms that it may have helped to finalize. Any quorum that
 //! has finalized others shares an honest member with the one that answers.
 
-use crate::{Client, Code, Error, ProvenChain, sizes::Size, wire::Voucher};
+use crate::{Client, Code, Error, ProvenChain, glances::Glance, sizes::Size, wire::Voucher};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_protocol::{ChainName, ValidatorIndex};
 use rand::seq::SliceRandom;
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     sync::mpsc,
     time::{interval, sleep},
@@ -27,13 +30,14 @@ impl Client {
         name: &ChainName,
         known: Option<ProvenChain>,
     ) -> Result<ProvenChain, Error> {
-        self.unless_older(name, self.by_quorum_or_nonce(name, known)).await
+        self.unless_older(name, self.by_quorum_or_nonce(name, known, None)).await
     }
 
-    async fn by_quorum_or_nonce(
+    pub(crate) async fn by_quorum_or_nonce(
         &self,
         name: &ChainName,
         known: Option<ProvenChain>,
+        glance: Option<Arc<Glance>>,
     ) -> Result<ProvenChain, Error> {
         let patience = if self.0.lacks_quorum.load(Relaxed) { Duration::ZERO } else { PATIENCE };
         let by_nonce = async {
@@ -43,7 +47,7 @@ impl Client {
         };
         let mut by_nonce = std::pin::pin!(by_nonce);
         let by_quorum = tokio::select! {
-            settled = self.by_quorum(name, known) => settled,
+            settled = self.by_quorum(name, known, glance) => settled,
             chain = &mut by_nonce => return chain,
         };
         self.0.lacks_quorum.store(by_quorum.is_none(), Relaxed);
@@ -62,11 +66,12 @@ impl Client {
         &self,
         name: &ChainName,
         mut best: Option<ProvenChain>,
+        glance: Option<Arc<Glance>>,
     ) -> Option<Option<ProvenChain>> {
         let thresholds = self.validator_set().thresholds();
         let sockets = thresholds.size().min(self.0.config.survey_sockets);
         let _turn = self.0.surveying.acquire_many(sockets as u32).await;
-        let mut vouchers = self.ask_everybody(name);
+        let mut vouchers = self.ask_everybody(name, glance);
         let (mut proofs, mut retry) = (FuturesUnordered::new(), interval(self.silence()));
         let (mut said, mut asked) = (Vec::new(), Vec::new());
         let (mut is_open, mut is_overdue) = (true, false);
@@ -111,17 +116,28 @@ impl Client {
     }
 
     /// Late answers are still read for a while, or their connections would be cold for the next look.
-    fn ask_everybody(&self, name: &ChainName) -> mpsc::Receiver<(ValidatorIndex, Voucher)> {
+    fn ask_everybody(
+        &self,
+        name: &ChainName,
+        glance: Option<Arc<Glance>>,
+    ) -> mpsc::Receiver<(ValidatorIndex, Voucher)> {
         let thresholds = self.validator_set().thresholds();
         let (sender, vouchers) = mpsc::channel(thresholds.size());
         for at in thresholds.indices() {
-            let (client, sender) = (self.clone(), sender.clone());
+            let (client, sender, glance) = (self.clone(), sender.clone(), glance.clone());
             let path = format!("/v1/chains/{name}/voucher?");
             tokio::spawn(async move {
-                tokio::select! {
-                    answer = client.poll(Size::Short, at, &path, Duration::ZERO) => {
-                        let _ = answer.map(|voucher| sender.try_send((at, voucher)));
+                let vouch = |voucher| _ = sender.try_send((at, voucher));
+                let ask = async {
+                    match glance {
+                        Some(glance) => glance.ask(&client, at, &path, vouch).await,
+                        None => drop(
+                            client.poll(Size::Short, at, &path, Duration::ZERO).await.map(vouch),
+                        ),
                     }
+                };
+                tokio::select! {
+                    () = ask => {}
                     () = async { sender.closed().await; sleep(client.silence()).await } => {}
                 }
             });

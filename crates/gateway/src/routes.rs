@@ -173,7 +173,7 @@ async fn post_block(
     // The post has passed the guard, so connections that have not must not cut it off.
     let _reserved = connection.reserve();
     let is_current = options.current != Some(false);
-    let began = is_current.then(|| gateway.knock());
+    let began = is_current.then(|| gateway.moment_of(lattice_producer::Event::Approach));
     let (bytes, upload) =
         receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize).await.map_err(unread)?;
     if bytes.is_empty() {

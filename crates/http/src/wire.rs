@@ -281,6 +281,27 @@ pub struct Voucher {
     pub chain: Option<Digest>,
 }
 
+/// A [`Voucher`] that has not waited for the relay blocks which its validator has just voted for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlyVoucher {
+    #[serde(flatten)]
+    pub voucher: Voucher,
+    /// One of those changes the chain, so only `outlines` is its word.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_early: bool,
+    /// The chain in its final state and after each of those blocks, or nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outlines: Vec<Outline>,
+}
+
+/// All of a chain's state that can stand in a new block's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outline {
+    pub height: u64,
+    pub included: BlockId,
+    pub chain_updates: u64,
+}
+
 /// How a validator is doing. A gateway gives what validators lately told it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {

@@ -31,7 +31,7 @@ pub struct Post {
     pub wishes: Wishes,
     /// Whether it must go by all that was final when it arrived.
     pub is_current: bool,
-    /// When its request [began](Event::Knock), if that was before its bundle had come.
+    /// When its request [began](Event::Approach), if that was before its bundle had come.
     pub began: Option<Moment>,
     pub purpose: Purpose,
     /// How long it may wait for its terms to be certain, if that is longer than usual.
@@ -95,6 +95,8 @@ impl Post {
 #[allow(clippy::large_enum_variant, reason = "it is passed once, and never stored")]
 pub enum Event {
     /// A post has begun to arrive, so its look can go on beside its upload.
+    Approach,
+    /// The edge wants a full look.
     Knock,
     Post(Ticket, Post),
     /// An error is either a verified denial or has a passing code.
@@ -143,6 +145,8 @@ pub enum Action {
 pub enum Ask {
     /// The chain, with all that is final anywhere now.
     Look(Moment),
+    /// The same, or the word that only [its own line](crate::Producer::line) has gone on.
+    Glance(Moment),
     /// The chain once it differs from [`Producer::proven`](crate::Producer::proven), or in a few
     /// seconds at any greater height.
     News,
@@ -174,6 +178,8 @@ pub enum Ask {
 #[allow(clippy::large_enum_variant, reason = "only the small ones are stored")]
 pub enum Answer {
     Chain(Proven),
+    /// No order was final that it did not know, and no block included but this one and its ancestors.
+    OwnLine(Tip),
     Proof(Proof),
     Header(Header),
     Group {

@@ -18,7 +18,9 @@ impl Producer {
     /// Facts go into the state. Any other answer is kept for whoever has asked.
     pub(crate) fn note_answer(&mut self, ask: Ask, answer: Result<Answer, Problem>) {
         let now_ms = self.now.ms();
-        if let Ask::Look(began) = ask {
+        if let (Ask::Glance(began), Ok(Answer::OwnLine(tip))) = (ask, &answer) {
+            return self.looks.end_early(began, *tip);
+        } else if let Ask::Look(began) | Ask::Glance(began) = ask {
             self.looks.answer(began, answer.as_ref().map(drop).map_err(Clone::clone), now_ms);
         }
         if let Ask::Bundle(key, _) = ask {
@@ -63,6 +65,20 @@ impl Producer {
             self.looks.doubt(self.now, self.view.rose_ms);
         }
         self.view.hear(new, is_current, self.now.ms());
+    }
+
+    /// Its included tip, and the blocks that it offers on that, lowest first.
+    pub fn line(&self) -> Vec<Tip> {
+        let own = self.path.offered().map_while(|(_, id)| Some(self.view.header(id?)?.tip()));
+        self.proven().map(|it| self.view.included_tip(it)).into_iter().chain(own).collect()
+    }
+
+    /// Whether a new block on the path would come after all that a glimpse of `tip` has left open.
+    pub(crate) fn goes_on_from(&self, tip: Tip) -> bool {
+        let post = PostId::from(tip);
+        tip.number <= self.final_number()
+            || self.proven().is_some_and(|it| self.view.included_tip(it) == tip)
+            || self.path.included_as(post).or(self.path.block_of(post)) == Some(tip.id)
     }
 
     /// What a reader has been told is included, a post may not get a sibling of.

@@ -133,6 +133,7 @@ impl Producer {
     pub fn handle(&mut self, now_ms: u64, event: Event) {
         self.now = self.now.next(now_ms);
         match event {
+            Event::Approach => self.looks.glance_since(self.now),
             Event::Knock => self.looks.insist(self.now),
             Event::Post(ticket, post) => self.arrivals.push(Arrival::new(ticket, post, self.now)),
             Event::Answer(ask, answer) => self.note_answer(ask, answer),
@@ -200,7 +201,7 @@ impl Producer {
         let (look, look_ms) = self.looks.sweep(self.now);
         let (asks, ask_ms) = self.asks.sweep(self.now.ms());
         let (jobs, job_ms) = self.jobs.sweep(self.now.ms());
-        self.actions.extend(look.map(Ask::Look).into_iter().chain(asks).map(Action::Ask));
+        self.actions.extend(look.into_iter().chain(asks).map(Action::Ask));
         self.actions.extend(jobs.into_iter().map(Action::Run));
         self.wake_ms = self.wake_ms.min(look_ms).min(ask_ms).min(job_ms);
     }

@@ -4,8 +4,8 @@ use crate::{LIARS, NETWORK, after, network::ROUND_TRIP};
 use axum::{Json, response::IntoResponse};
 use futures::{FutureExt, future::pending};
 use lattice_client::{
-    Client, Code, ProvenChain,
-    wire::{ChainInfo, Voucher},
+    Client, Code, Glimpse, ProvenChain,
+    wire::{ChainInfo, EarlyVoucher, Outline, Voucher},
 };
 use lattice_protocol::{ChainProof, Digest};
 use lattice_relay::testing::chain;
@@ -94,4 +94,39 @@ async fn no_read_goes_back_behind_a_quick_proof() {
     client.memory().send_modify(|it| _ = it.note_quick(&chain(0), lost));
     let refusal = client.vouched_chain(&chain(0), None).await.unwrap_err();
     assert!(refusal.to_string().contains("the validators lack block 2"), "{refusal}");
+}
+
+/// Only those honest validators who have voted for the new state outline it, and they answer last.
+#[tokio::test(start_paused = true)]
+async fn a_glance_ends_early_only_if_a_quorum_shows_its_own_line_and_its_terms() {
+    let [old, new] = PROOFS.each_ref().map(|it| it.chain.included);
+    let rival = NETWORK.draft(old, 16).tip();
+    for (own, orders, is_clear) in [(new, 0, true), (rival, 0, false), (new, 1, false)] {
+        let client = NETWORK.bare_client(move |request| {
+            let chain_updates = PROOFS[0].chain.chain_updates();
+            let mut outlines = vec![Outline { height: 1, included: old.id, chain_updates }];
+            let is_early = request.to >= 2 * LIARS;
+            let chain_updates = chain_updates + orders;
+            outlines.extend(is_early.then_some(Outline {
+                height: 2,
+                included: new.id,
+                chain_updates,
+            }));
+            let said = EarlyVoucher { voucher: voucher(&PROOFS[0]), is_early, outlines };
+            match (request.path().last().copied(), is_early) {
+                (Some("voucher"), false) => after(ROUND_TRIP / 2, Json(said)),
+                (Some("voucher"), true) if request.query.contains("early") => {
+                    after(ROUND_TRIP, Json(said))
+                }
+                (Some("voucher"), true) => after(ROUND_TRIP, Json(voucher(&PROOFS[1]))),
+                _ => after(ROUND_TRIP, Json(&PROOFS[1]).into_response()),
+            }
+        });
+        let start = Instant::now();
+        let seen = client.glance_at(&chain(0), proven(&PROOFS[0]), vec![old, own]).await;
+        let truth =
+            if is_clear { Glimpse::OwnLine(new) } else { Glimpse::Chain(proven(&PROOFS[1])) };
+        assert_eq!(seen, Ok(truth));
+        assert_eq!(start.elapsed() < ROUND_TRIP * 3 / 2, is_clear);
+    }
 }

@@ -1,10 +1,10 @@
 //! The answers to the core's questions. The library has verified each.
 
 use crate::{Gateway, archive::or_network, fates::if_known};
-use lattice_client::{ProvenChain, blocking};
+use lattice_client::{Glimpse, ProvenChain, blocking};
 use lattice_http::{Code, Problem, wire::BlockStatus};
 use lattice_producer::{Answer, Ask, Event, Proven, disk_fails};
-use lattice_protocol::{BlockId, Header, Proof, SignedHeader};
+use lattice_protocol::{BlockId, Header, Proof, SignedHeader, Tip};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -24,11 +24,10 @@ impl Gateway {
     async fn answer(&self, ask: Ask) -> Result<Answer, Problem> {
         let (client, own) = (&self.client, self.client.validator_set().epoch());
         match ask {
-            Ask::Look(_) | Ask::News => {
-                let looked = client.vouched_chain(&self.chain, self.known()).await;
-                let is_denial = |it: &lattice_client::Error| it.code() == Some(Code::UnknownChain);
-                let refusal = |it| if is_denial(&it) { it.into() } else { passing(it) };
-                Ok(self.answer_with(looked.map_err(refusal)?))
+            Ask::Look(_) | Ask::News => self.look(Vec::new()).await,
+            Ask::Glance(_) => {
+                let line = self.state.borrow().core.line();
+                self.look(line).await
             }
             Ask::Final(number) => self.await_proof(number).await.map(Answer::Proof),
             Ask::Ruling(id) => Ok(Answer::Proof(self.noted(client.polling().ruling(id).await?))),
@@ -55,6 +54,20 @@ impl Gateway {
                     disk_fails()
                 })
             }
+        }
+    }
+
+    /// Without a `line` it is a full one.
+    async fn look(&self, line: Vec<Tip>) -> Result<Answer, Problem> {
+        let looked = match self.known() {
+            Some(known) => self.client.glance_at(&self.chain, known, line).await,
+            None => self.client.vouched_chain(&self.chain, None).await.map(Glimpse::Chain),
+        };
+        match looked {
+            Ok(Glimpse::Chain(chain)) => Ok(self.answer_with(chain)),
+            Ok(Glimpse::OwnLine(tip)) => Ok(Answer::OwnLine(tip)),
+            Err(denial) if denial.code() == Some(Code::UnknownChain) => Err(denial.into()),
+            Err(error) => Err(passing(error)),
         }
     }
 

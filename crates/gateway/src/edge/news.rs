@@ -76,8 +76,12 @@ impl Gateway {
 
     /// Has the core look at its chain, for a request that begins now.
     pub(crate) fn knock(&self) -> Moment {
+        self.moment_of(Event::Knock)
+    }
+
+    pub(crate) fn moment_of(&self, event: Event) -> Moment {
         self.change(|state| {
-            self.handle(state, Event::Knock);
+            self.handle(state, event);
             state.core.moment()
         })
     }

@@ -12,7 +12,7 @@ use lattice_consensus::{Finalized, Mode};
 use lattice_http::{
     Problem,
     server::{Hint, Path, Query, Wait},
-    wire::Voucher,
+    wire::{EarlyVoucher, Outline, Voucher},
 };
 use lattice_protocol::{ChainName, ChainProof, Digest, ReaderWitness};
 use lattice_relay::State as RelayState;
@@ -78,13 +78,31 @@ pub(super) fn proof(
     })
 }
 
+/// More uncertain relay blocks than this are waited for.
+const MOST_OUTLINES: usize = 8;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Haste {
+    /// Outline the relay blocks that may be final, and do not wait for them.
+    #[serde(default)]
+    early: bool,
+}
+
+fn outline(state: &RelayState, name: &ChainName) -> Option<Outline> {
+    let chain = state.chain(name).filter(|_| state.moved_to().is_none())?.info();
+    let (included, chain_updates) = (chain.included.id, chain.chain_updates());
+    Some(Outline { height: state.height(), included, chain_updates })
+}
+
 /// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final.
-#[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path)),
-    responses((status = 200, description = "For its newest final state", body = Voucher)))]
+#[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path), Haste),
+    responses((status = 200, description = "For its newest final state", body = EarlyVoucher)))]
 pub async fn voucher(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
-) -> Result<Json<Voucher>, Problem> {
+    Query(Haste { early }): Query<Haste>,
+) -> Result<Json<EarlyVoucher>, Problem> {
     let of = |state: &RelayState| Voucher {
         height: state.height(),
         chain: state.chain(&name).map(|chain| chain.info().digest()),
@@ -99,8 +117,21 @@ pub async fn voucher(
     // Once the epoch has closed, another may change the chain.
     let is_same =
         |later: &Arc<RelayState>| of(later).chain == own.chain && later.moved_to().is_none();
-    let state = match consensus.certified_above(own.height) {
+    let later = consensus.certified_above(own.height);
+    let outlines =
+        later.as_ref().filter(|it| early && it.len() < MOST_OUTLINES).and_then(|later| {
+            [&state]
+                .into_iter()
+                .chain(later)
+                .map(|it| outline(it, &name))
+                .collect::<Option<Vec<_>>>()
+        });
+    let outlines = outlines.unwrap_or_default();
+    let state = match later {
         Some(later) if later.iter().all(is_same) => state,
+        _ if !outlines.is_empty() => {
+            return Ok(Json(EarlyVoucher { voucher: own, is_early: true, outlines }));
+        }
         _ => {
             let newest =
                 api.newest_that(api.patience(), |newest| newest.header.height >= certified);
@@ -110,7 +141,8 @@ pub async fn voucher(
     };
     // A chain that is on its way from the last epoch is not absent.
     let is_sure = state.moved_to().is_none() && state.knows_of(&name);
-    is_sure.then(|| Json(of(&state))).ok_or_else(super::moved::away)
+    let voucher = EarlyVoucher { voucher: of(&state), is_early: false, outlines };
+    is_sure.then_some(Json(voucher)).ok_or_else(super::moved::away)
 }
 
 #[derive(Deserialize)]

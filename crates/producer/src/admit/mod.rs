@@ -37,6 +37,7 @@ pub(crate) struct Arrival {
     at: Moment,
     /// When its wait for the validators began. The time of its own jobs does not count.
     waits_since_ms: Option<u64>,
+    is_taken_at_a_glance: bool,
     queued: Option<Queued>,
 }
 
@@ -73,7 +74,7 @@ type Reply = Result<Receipt, Problem>;
 
 impl Arrival {
     pub fn new(ticket: Ticket, post: Post, at: Moment) -> Self {
-        Self { ticket, post, at, waits_since_ms: None, queued: None }
+        Self { ticket, post, at, waits_since_ms: None, is_taken_at_a_glance: false, queued: None }
     }
 
     /// It must go by all that was final then.
@@ -123,6 +124,9 @@ impl Producer {
 
     /// Whether it has all that the post must go by, and asks for a look if not.
     fn has_looked_for(&mut self, arrival: &Arrival) -> bool {
+        if arrival.is_taken_at_a_glance {
+            return true;
+        }
         let is_sure = self.view.is_fresh(self.now.ms()) && self.looks.doubt_since_ms().is_none();
         let may_waive = !arrival.post.is_current && is_sure;
         if !may_waive {
@@ -131,11 +135,26 @@ impl Producer {
         may_waive || self.looks.has_any_since(arrival.began())
     }
 
+    /// Whether a glance has cleared the way for a new block. `None` if it takes a full look.
+    fn has_glanced_for(&mut self, arrival: &Arrival) -> Option<bool> {
+        let (post, began) = (&arrival.post, arrival.began());
+        let may_do =
+            post.is_current && !post.purpose.is_trial() && self.looks.doubt_since_ms().is_none();
+        (may_do && !self.looks.has_any_since(began)).then_some(())?;
+        self.looks.glance_since(began);
+        self.looks
+            .glimpse_since(began)
+            .map_or(Some(false), |tip| self.goes_on_from(tip).then_some(true))
+    }
+
     fn decide(&mut self, arrival: &mut Arrival, has_turn: bool) -> Option<Action> {
         let (ticket, is_trial) = (arrival.ticket, arrival.post.purpose.is_trial());
-        let (is_sure, has_looked) =
-            (self.has_looked_for(arrival), self.looks.has_any_since(arrival.began()));
-        let reply = match self.plan(arrival, has_turn) {
+        let plan = self.plan(arrival, has_turn);
+        let is_new = matches!(plan, Ok(Plan::Take(_)) | Err(Halt::Works));
+        let glance = is_new.then(|| self.has_glanced_for(arrival)).flatten();
+        let is_sure = glance.unwrap_or_else(|| self.has_looked_for(arrival));
+        let has_looked = self.looks.has_any_since(arrival.began());
+        let reply = match plan {
             Ok(Plan::Repeat(post)) if is_trial => {
                 let header = self.status_of(post)?.header;
                 return Some(Action::Placed(ticket, Place::Taken(header)));
@@ -146,6 +165,7 @@ impl Producer {
             }
             Ok(Plan::Place(place)) if is_sure => return Some(Action::Placed(ticket, *place)),
             Ok(Plan::Take(signed)) if is_sure => {
+                arrival.is_taken_at_a_glance = glance.is_some();
                 arrival.queued = Some(self.take(*signed, &arrival.post));
                 return None;
             }
@@ -168,7 +188,9 @@ impl Producer {
             }
             // A refusal is a promise, so it takes a look even if its post has waived that.
             _ => {
-                self.looks.want_since(arrival.began());
+                if glance.is_none() {
+                    self.looks.want_since(arrival.began());
+                }
                 let failure = self.looks.failure_since(arrival.began()).cloned();
                 match failure {
                     Some(denial) if denial.code == Code::UnknownChain => Err(denial),

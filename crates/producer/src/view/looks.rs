@@ -1,7 +1,12 @@
 //! Current looks at the chain. A proof never shows that its height is the newest, so only a look that
 //! began after a post arrived misses nothing that was final then.
+//!
+//! A *glance* is a look that may end early, once it shows that nothing is in the way of the gateway's own
+//! line. That is enough for a new block on that line, and for no other answer.
 
+use crate::event::Ask;
 use lattice_http::Problem;
+use lattice_protocol::Tip;
 use std::collections::BTreeSet;
 
 /// Posts that come more quickly than this many looks end share them.
@@ -34,6 +39,9 @@ pub(crate) struct Looks {
     rests_until_ms: u64,
     wanted: Option<Moment>,
     insisted: Option<Moment>,
+    glance_wanted: Option<Moment>,
+    /// The newest glance that has ended early.
+    glimpse: Option<(Moment, Tip)>,
     /// The latest, and the time of the first that is not settled.
     doubt: Option<(Moment, u64)>,
 }
@@ -63,7 +71,21 @@ impl Looks {
         self.wanted = self.wanted.max(Some(moment));
     }
 
-    /// The same, until a look has succeeded.
+    /// The same, if a glance will do.
+    pub fn glance_since(&mut self, moment: Moment) {
+        self.glance_wanted = self.glance_wanted.max(Some(moment));
+    }
+
+    pub fn glimpse_since(&self, moment: Moment) -> Option<Tip> {
+        self.glimpse.filter(|it| it.0 >= moment).map(|it| it.1)
+    }
+
+    pub fn end_early(&mut self, began: Moment, tip: Tip) {
+        self.open.remove(&began);
+        self.glimpse = self.glimpse.filter(|it| it.0 > began).or(Some((began, tip)));
+    }
+
+    /// Wants a look until one has succeeded.
     pub fn insist(&mut self, now: Moment) {
         self.insisted = Some(now);
     }
@@ -79,15 +101,18 @@ impl Looks {
     }
 
     /// Ends a pass. Gives the look that is to begin now, and when the next is due.
-    pub fn sweep(&mut self, now: Moment) -> (Option<Moment>, u64) {
+    pub fn sweep(&mut self, now: Moment) -> (Option<Ask>, u64) {
+        let (full, any) = (self.wanted.take().max(self.insisted), self.glance_wanted.take());
+        // An open glance may yet be a full look. None begins while one of those is wanted.
         let covered = self.newest.max(self.open.last().copied());
-        if self.wanted.take().max(self.insisted) <= covered || self.open.len() >= MOST_OPEN {
+        let is_covered = full <= covered && any <= covered.max(self.glimpse.map(|it| it.0));
+        if is_covered || self.open.len() >= MOST_OPEN {
             (None, u64::MAX)
         } else if now.ms < self.rests_until_ms {
             (None, self.rests_until_ms)
         } else {
             self.open.insert(now);
-            (Some(now), u64::MAX)
+            (Some(if full > self.newest { Ask::Look(now) } else { Ask::Glance(now) }), u64::MAX)
         }
     }
 }

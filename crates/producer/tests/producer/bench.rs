@@ -30,6 +30,8 @@ pub struct Bench {
     pub expired: u64,
     pub is_cut_off: bool,
     pub holds_writes: bool,
+    /// Glances end early if they can, and full looks fail.
+    pub glances: bool,
     pub disk: BTreeMap<Key, Record>,
     pub handed_in: BTreeSet<BlockId>,
     pub calls: Vec<Call>,
@@ -71,6 +73,7 @@ impl Bench {
             expired: 0,
             is_cut_off: false,
             holds_writes: false,
+            glances: false,
             disk: BTreeMap::new(),
             handed_in: BTreeSet::new(),
             calls: Vec::new(),
@@ -214,7 +217,11 @@ impl Bench {
     fn answer(&self, ask: Ask) -> Result<Answer, Problem> {
         let not_now = || Code::Unavailable.because("not now");
         match ask {
-            Ask::Look(_) | Ask::News => {
+            Ask::Glance(_) if self.glances && self.core.line().contains(&self.chain.included) => {
+                Ok(Answer::OwnLine(self.chain.included))
+            }
+            Ask::Look(_) if self.glances => Err(not_now()),
+            Ask::Look(_) | Ask::Glance(_) | Ask::News => {
                 let (validator_set, chain) = (self.net.validator_set.clone(), self.chain.clone());
                 Ok(Answer::Chain(Proven { validator_set, height: self.now_ms, chain }))
             }

@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, INVALID, head, post};
 use lattice_http::{Code, wire::Stage};
-use lattice_producer::{Event, Post, Wishes};
+use lattice_producer::{Answer, Ask, Event, Post, Wishes};
 use lattice_protocol::{BlockId, Digest, RulesInfo, Terms, queue};
 
 /// Bug 1790. The clock is the bench's own.
@@ -27,7 +27,7 @@ fn a_look_goes_on_beside_the_upload() {
     let mut bench = Bench::new();
     bench.queue(["a"]);
     bench.round_trip_ms = 100;
-    bench.handle(Event::Knock);
+    bench.handle(Event::Approach);
     let began = Some(bench.core.moment());
     bench.run(100);
     let uploaded_ms = bench.now_ms;
@@ -156,4 +156,31 @@ fn a_stated_head_picks_the_module_that_gives_it() {
     let wishes =
         Wishes { head: Some(head(old, bench.chain.included.head, &post.bundle)), ..post.wishes };
     assert_eq!(bench.ask(Post { wishes, ..post }).unwrap().header.rules, old);
+}
+
+#[test]
+fn a_glance_takes_a_new_block_on_its_own_line_and_gives_no_other_answer() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    bench.glances = true;
+    bench.include(&first);
+    let second = bench.ask(post("b", Some(first.id()))).unwrap();
+    assert!(!second.at_least);
+    assert!(bench.ask(post("b", Some(first.id()))).unwrap().at_least);
+    assert!(bench.ask(post(INVALID, Some(second.id))).unwrap_err().code.is_passing());
+}
+
+#[test]
+fn a_glimpse_of_a_block_that_it_no_longer_offers_takes_no_replacement() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    bench.handle(Event::GiveUp(1));
+    bench.run(1000);
+    bench.glances = true;
+    bench.handle(Event::Approach);
+    let began = bench.core.moment();
+    bench.is_cut_off = true;
+    bench.handle(Event::Answer(Ask::Glance(began), Ok(Answer::OwnLine(first.tip()))));
+    let replacement = Post { began: Some(began), ..post("b", Some(BlockId::ZERO)) };
+    assert!(bench.ask(replacement).unwrap_err().code.is_passing());
 }

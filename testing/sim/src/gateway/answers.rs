@@ -8,7 +8,7 @@ use crate::{Producer, machine::Site, shards::across};
 use futures::future::{Either, select};
 use lattice_client::{Code, Config, Problem};
 use lattice_producer::{Answer, Ask, Proven};
-use lattice_protocol::{BlockId, Digest, RulingKind};
+use lattice_protocol::{BlockId, Digest, RulingKind, Tip};
 use lattice_relay::State;
 use lattice_validator::{Handle, Missing};
 use std::{pin::pin, sync::Arc};
@@ -29,6 +29,21 @@ fn proven(home: &Producer, state: &State) -> Option<Proven> {
     Some(Proven { validator_set, height: state.height(), chain })
 }
 
+/// What a glance shows of `answer` to a gateway that has the `known` chain, and offers this `line`.
+pub(super) fn glimpse(answer: Answer, known: &Proven, line: &[Tip]) -> Answer {
+    match answer {
+        Answer::Chain(new)
+            if (new.epoch(), new.chain.chain_updates())
+                == (known.epoch(), known.chain.chain_updates())
+                && new.chain != known.chain
+                && line.contains(&new.chain.included) =>
+        {
+            Answer::OwnLine(new.chain.included)
+        }
+        full => full,
+    }
+}
+
 fn has_a_quorum(site: &Site) -> bool {
     let thresholds = site.validator_set.thresholds();
     thresholds.indices().filter(|&one| site.handle(one).is_some()).count() >= thresholds.quorum()
@@ -43,7 +58,7 @@ impl Edge {
             return bundle
                 .map(Answer::Bundle)
                 .ok_or(Code::Unavailable.because("it cannot be read"));
-        } else if is_prepared && matches!(ask, Ask::Look(_) | Ask::Group(_)) {
+        } else if is_prepared && matches!(ask, Ask::Look(_) | Ask::Glance(_) | Ask::Group(_)) {
             return self.at_validators(ask, known).await;
         }
         let exchange = async {
@@ -69,7 +84,7 @@ impl Edge {
     async fn at_validators(&self, ask: Ask, known: Known) -> Result<Answer, Problem> {
         let home = self.find_home().await;
         match ask {
-            Ask::Look(_) => self.look(&home).map(Answer::Chain),
+            Ask::Look(_) | Ask::Glance(_) => self.look(&home).map(Answer::Chain),
             Ask::News => self.news(&home, known).await.map(Answer::Chain),
             Ask::Final(number) => self.final_block(&home, number).await,
             Ask::Ruling(id) => self.ruling(id).await,

@@ -177,9 +177,15 @@ impl<'a> Loop<'a> {
             Action::Prune(number) => _ = self.writes.send(Work::Prune(number)),
             Action::Ask(ask) => {
                 let known = self.core.proven().map(|it| (it.age(), it.chain.digest()));
-                self.spawn(
-                    async move { edge.tell(Event::Answer(ask, edge.answer(ask, known).await)) },
-                );
+                let glance = self.core.proven().filter(|_| matches!(ask, Ask::Glance(_)));
+                let glance = glance.map(|it| (it.clone(), self.core.line()));
+                self.spawn(async move {
+                    let mut answer = edge.answer(ask, known).await;
+                    if let Some((known, line)) = glance {
+                        answer = answer.map(|it| super::answers::glimpse(it, &known, &line));
+                    }
+                    edge.tell(Event::Answer(ask, answer));
+                });
             }
             Action::Run(job) => self.spawn(async move {
                 let output = edge.work(&job).await;
