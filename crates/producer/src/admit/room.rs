@@ -1,10 +1,10 @@
 //! How many posts are taken. One that waited long for its chain's rate would miss its minute.
 
 use super::reply::HOLD_MS;
-use crate::{Post, Producer, Purpose, terms, view::Proven};
+use crate::{Ask, Post, Producer, Purpose, terms, view::Proven};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{CREDIT_MS, ChainInfo, Header, queue};
-use lattice_relay::{most_weight_ms, weight_ms};
+use lattice_relay::{REFILL_SPEED, most_weight_ms, weight_ms};
 
 /// About the time in which a new grant is heard of.
 const GRANT_MS: u64 = 500;
@@ -15,15 +15,23 @@ pub(crate) struct Spent {
     /// When the burst will be whole again.
     until_ms: u64,
     counted: u64,
+    /// When the newest was counted, and `until_ms` with all the debt that it may have left.
+    unweighed: Option<(u64, u64)>,
 }
 
 fn burst_ms(chain: &ChainInfo) -> u64 {
     u64::from(chain.burst) * u64::from(chain.interval_ms)
 }
 
+/// For how long a block of this weight can overdraw the burst.
+fn debt_ms(chain: &ChainInfo, weight_ms: u64) -> u64 {
+    weight_ms.saturating_sub(chain.interval_ms.into()) / u64::from(REFILL_SPEED)
+}
+
 impl Producer {
     /// All that a start finds may have been included just now, and another's block be as heavy as any.
-    pub(crate) fn count_inclusions(&mut self, Proven { chain, .. }: &Proven) {
+    pub(crate) fn count_inclusions(&mut self, proven: &Proven) {
+        let chain = &proven.chain;
         let (allowance, now_ms) = (chain.reserved(), self.now.ms());
         let weight_ms = |number| {
             let header = self.path.included_at(number).and_then(|(_, id)| self.view.header(id));
@@ -32,8 +40,40 @@ impl Producer {
         let new = (self.spent.counted + 1..=chain.included.number).rev().take(chain.burst as usize);
         let until_ms =
             new.map(weight_ms).fold(self.spent.until_ms.max(now_ms), u64::saturating_add);
-        let until_ms = until_ms.min(now_ms + burst_ms(chain));
-        self.spent = Spent { until_ms, counted: chain.included.number };
+        let whole_ms = now_ms + burst_ms(chain);
+        let most_ms = until_ms.min(whole_ms + debt_ms(chain, most_weight_ms(&allowance)));
+        if self.spent.counted == chain.included.number {
+            self.spent.until_ms = most_ms;
+        } else {
+            // A debt that was only guessed would keep posts out after each start.
+            let (unweighed, counted) =
+                ((most_ms > whole_ms).then_some((now_ms, most_ms)), chain.included.number);
+            self.spent = Spent { until_ms: until_ms.min(whole_ms), counted, unweighed };
+        }
+        self.weigh_tip(proven);
+    }
+
+    /// Charges the newest included block's debt, less the time for which it has been final at least.
+    fn weigh_tip(&mut self, Proven { chain, height, validator_set }: &Proven) {
+        let tip = chain.included;
+        let Some((at_ms, most_ms)) = self.spent.unweighed.filter(|it| it.1 > self.now.ms()) else {
+            return;
+        };
+        let Some(header) = self.view.header(tip.id) else {
+            self.asks.want(if tip == chain.finalized {
+                Ask::Final(tip.number)
+            } else {
+                Ask::Header(tip.id, None)
+            });
+            return;
+        };
+        let proof = self.final_proof(tip.number).filter(|it| it.genesis == validator_set.hash());
+        let ruled = proof.and_then(|it| it.finality_certificate.headers.first());
+        let heights = ruled.map_or(0, |it| height.saturating_sub(it.height));
+        let age_ms = heights.saturating_mul(validator_set.params().block_time_ms.into());
+        let debt_ms = debt_ms(chain, weight_ms(chain, header)).saturating_sub(age_ms);
+        let until_ms = most_ms.min(at_ms + burst_ms(chain) + debt_ms);
+        (self.spent.until_ms, self.spent.unweighed) = (self.spent.until_ms.max(until_ms), None);
     }
 
     /// The rate may take half of a block's minute, since liars can take the other half. A chain with a
@@ -45,7 +85,7 @@ impl Producer {
             format!("{most} blocks are waiting to be final")
         } else if interval_ms < CREDIT_MS && self.rate_wait_ms(chain) > CREDIT_MS {
             let short = self.shortage(chain).unwrap_or_else(|| {
-                format!("that is a block in {interval_ms} ms: ask the registrar for a lower --interval-ms")
+                format!("that is a block in {interval_ms} ms, which only the registrar can lower")
             });
             format!(
                 "the blocks that wait take over {} s at the chain's rate; {short}",
