@@ -13,6 +13,8 @@ Nobody else has checked this list yet.
 | `in_an_outage_only_a_repeat_is_answered` and `assert_waits`, of the core | The real gateway's tests demand 500 for a post that may repeat a stored block | 500 there, and 503 elsewhere | 503 was the stronger claim, and could be false |
 | `nothing_new_is_signed_before_a_quorum_has_listed` | No block is stored without that quorum, so the answer advises no force | It names the quorum | The wait and the force are as before |
 | `it_gives_out_no_sibling_of_a_block_that_was_included_…` | The tip's line tells a rival without its header | 500, or `contested` with that rival | Neither is a 200 |
+| `final_under_its_first_id` | A retired key signs no twin | The key changes after the twin is signed | The block has the same three ids |
+| `slow_for_a_group` | Other words | "the chain's rules take" | Only the gateway's own run gives them |
 | `a_chain_of_100_ms_…`, of the core | A look is never older than its post | It keeps up at 80 ms, and at 110 ms with `current=false` | **It is weaker.** Bug 1790 stays open |
 | Two tests of old looks, and the simulator's checker | The same | No 250 ms of grace | Stricter |
 | `end_of_a_slow_block` | The core asks for the proof, and hands in no more | It counts both kinds of request, to 16 | The ends that it demands are the same |
@@ -26,7 +28,7 @@ Nobody else has checked this list yet.
 | `a_queue_crosses_although_the_tips_own_file_is_lost` | It writes no `twins.json` |
 | `damaged_data`, `damaged_backup`, `changed_digits`, `backup_of_an_epoch` | They damage each kind of file that a folder now has, and ask the gateway for the twin's id |
 | `crossing_mail`, `lost_line_old_silence`, `ended_before_a_change` | They wait for other files, or look in another folder |
-| `wrong_payee`, `proofless_sync` | A restart no longer forgets proofs, so they remove `log` too |
+| `wrong_payee`, `proofless_sync`, `read_of_an_absent_archive` | A restart no longer forgets proofs, so they remove `log` too |
 | `expect_the_same_from` | It asks for each block's stage, and reads no folder `dead` |
 | The migrations | `migrate gateway` needs no key |
 

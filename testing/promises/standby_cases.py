@@ -131,8 +131,9 @@ def final_under_its_first_id(net: Net) -> bool:
     block = queue(shop, parent, b"\0\0pay")
     first.kill()
     five = change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3, 4], 2)
+    bring_back([first])
+    until("it has a twin", lambda: shop.insist(f"/v1/blocks/{block}").json().get("replaces"))
     update(net, "producers", "shop", net.keys["b"], "--key", "owner.key")
-    first.start()
     until("it is dropped", lambda: stage(net, first, block) == "dropped")
     assert shop.insist(f"/v1/blocks/{block}").json()["replaces"] == block
     first.kill()

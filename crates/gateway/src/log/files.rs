@@ -57,7 +57,12 @@ impl Draft {
     }
 
     pub fn end(mut self, owner: Digest, record: &Record) -> io::Result<Self> {
-        let mut bytes = sealed(&encode(&(owner, record)));
+        // A proof's own encoding leaves its links out, and no start could tell them without a network.
+        let links = match record {
+            Record::Final(proof) => serde_json::to_vec(&proof.links)?,
+            _ => Vec::new(),
+        };
+        let mut bytes = sealed(&encode(&(owner, record, links)));
         bytes.extend((bytes.len() as u32).to_le_bytes());
         self.0.write_all(&bytes).map(|()| self)
     }
@@ -79,7 +84,10 @@ pub fn read_record(path: &Path) -> Option<(Digest, Record)> {
     let start = end.checked_sub(u32::from_le_bytes(length).into())?;
     let mut bytes = vec![0; (end - start) as usize];
     file.read_exact_at(&mut bytes, start).ok()?;
-    let (owner, record): (Digest, Record) = decode(unsealed(&bytes)?).ok()?;
+    let (owner, mut record, links): (Digest, Record, Vec<u8>) = decode(unsealed(&bytes)?).ok()?;
+    if let Record::Final(proof) = &mut record {
+        proof.links = serde_json::from_slice(&links).ok()?;
+    }
     (Some(record.key()) == key_of(path)).then_some((owner, record))
 }
 

@@ -87,6 +87,7 @@ fn a_chain_with_a_low_mean_declares_what_is_measured_until_backers_decline_that(
     assert_eq!(bench.queue(["a"])[0].cpu_ms, None, "it would gain nothing");
     let mut bench = Bench::new();
     bench.chain.allowance.reservation.mean_cpu_ms = Some(4);
+    bench.set_interval(100);
     bench.run(100);
     let [heavy, light] = bench.queue(["12345678", "a"]);
     assert_eq!([heavy.cpu_ms, light.cpu_ms], [Some(10), Some(4)]);

@@ -167,7 +167,7 @@ fn a_glance_takes_a_new_block_on_its_own_line_and_gives_no_other_answer() {
     let second = bench.ask(post("b", Some(first.id()))).unwrap();
     assert!(!second.at_least);
     assert!(bench.ask(post("b", Some(first.id()))).unwrap().at_least);
-    assert!(bench.ask(post(INVALID, Some(second.id))).unwrap_err().code.is_passing());
+    assert_eq!(bench.ask(post(INVALID, Some(second.id))).unwrap_err().code, Code::Internal);
 }
 
 #[test]
@@ -182,5 +182,5 @@ fn a_glimpse_of_a_block_that_it_no_longer_offers_takes_no_replacement() {
     bench.is_cut_off = true;
     bench.handle(Event::Answer(Ask::Glance(began), Ok(Answer::OwnLine(first.tip()))));
     let replacement = Post { began: Some(began), ..post("b", Some(BlockId::ZERO)) };
-    assert!(bench.ask(replacement).unwrap_err().code.is_passing());
+    assert_eq!(bench.ask(replacement).unwrap_err().code, Code::Internal);
 }

@@ -15,7 +15,7 @@ use futures::{
 use lattice_client::{Code, Problem, wire::BlockStatus};
 use lattice_net::now_ms;
 use lattice_producer::{
-    Action, Batch, Event, Job, Output, Post, Producer as Core, Proven, Record, Ticket,
+    Action, Ask, Batch, Event, Job, Output, Post, Producer as Core, Proven, Record, Ticket,
     deliver::{Call, Links, Outcome, Request},
     mail,
 };
