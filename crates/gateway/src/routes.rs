@@ -189,7 +189,8 @@ async fn post_block(
             gateway.turn.lock(),
             blocking(move || Post::new(Bundle::new(bytes), parent))
         );
-        let post = Post { wishes, is_current, began, hold_ms, ..post };
+        let wants_newest = matches!(options.rules, Some(Wanted::Newest));
+        let post = Post { wishes, wants_newest, is_current, began, hold_ms, ..post };
         gateway.may_pass(&post).await?;
         let room = Box::new((place, upload.clone(), waiting.clone()));
         Ok::<_, Problem>((gateway.hand_over(post.clone(), room), post))

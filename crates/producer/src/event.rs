@@ -31,6 +31,8 @@ pub struct Post {
     pub wishes: Wishes,
     /// Whether it must go by all that was final when it arrived.
     pub is_current: bool,
+    /// It gets the newest rules, even if only older ones give its head.
+    pub wants_newest: bool,
     /// When its request [began](Event::Approach), if that was before its bundle had come.
     pub began: Option<Moment>,
     pub purpose: Purpose,
@@ -82,6 +84,7 @@ impl Post {
             parent,
             wishes: Wishes::default(),
             is_current: true,
+            wants_newest: false,
             began: None,
             purpose: Purpose::Block,
             hold_ms: 0,

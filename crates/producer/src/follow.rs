@@ -61,7 +61,7 @@ impl Producer {
     fn hear(&mut self, new: Proven, is_current: bool) {
         // After a gap, liars can choose any height of those that were missed.
         let is_later = self.proven().is_none_or(|old| old.age() < new.age());
-        if is_later && !is_current && !self.view.is_fresh(self.now.ms()) && self.is_gateway {
+        if is_later && !is_current && !self.view.is_moving(self.now.ms()) && self.is_gateway {
             self.looks.doubt(self.now, self.view.rose_ms);
         }
         self.view.hear(new, is_current, self.now.ms());

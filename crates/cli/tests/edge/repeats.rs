@@ -27,8 +27,16 @@ fn in_an_outage_the_repeat_of_a_final_block_is_not_called_untaken() {
     let repeat = post().unwrap();
     assert_eq!((&repeat["id"], &repeat["stage"]), (&block["id"], &block["stage"]), "{repeat}");
 
-    // The next run has no proof, and knows only that the parent has a final child.
     drop(first_run);
-    let _second_run = Running(command.spawn().unwrap());
+    let second_run = Running(command.spawn().unwrap());
+    let repeat = eventually("the gateway answers", post);
+    assert!(repeat["id"] == block["id"] || repeat["status"] == 500, "{repeat}");
+
+    // Without its log, it knows only that the parent has a final child.
+    drop(second_run);
+    for folder in ["gateway/log", "gateway/queue"] {
+        std::fs::remove_dir_all(network.dir.path().join(folder)).unwrap();
+    }
+    let _third_run = Running(command.spawn().unwrap());
     assert_eq!(eventually("the gateway answers", post)["status"], 500);
 }

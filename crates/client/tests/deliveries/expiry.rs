@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 
+/// The rules take it. Backers that call a block stale have the gateway run them.
+const BODY: &str = "\0\0\0\0\0\0\0\0";
+
 struct Gateway {
     url: String,
     /// The chain as every validator has it. They have no proofs.
@@ -84,9 +87,9 @@ impl Gateway {
     }
 
     async fn post_with(&self, query: &str) -> BlockStatus {
-        let url = format!("{}/chains/chain-0/blocks?head={}{query}", self.url, "ab".repeat(32));
+        let url = format!("{}/chains/chain-0/blocks?{query}", self.url);
         loop {
-            let answer = Self::http().post(&url).body("bundle").send().await.unwrap();
+            let answer = Self::http().post(&url).body(BODY).send().await.unwrap();
             if answer.status() != 503 {
                 return answer.error_for_status().unwrap().json().await.unwrap();
             }
@@ -120,14 +123,19 @@ async fn final_blocks_are_not_called_refused_and_their_child_goes_on() {
 #[tokio::test]
 async fn the_gateway_carries_on_from_a_rival_whose_proof_has_expired() {
     // The tip's line still shows whether the later blocks can follow it.
-    for (body, later) in [("bundle", Stage::Dropped), ("another", Stage::Orphaned)] {
+    for body in [BODY, "another"] {
         let gateway = Gateway::start().await;
         let blocks = [gateway.post().await, gateway.post().await, gateway.post().await];
         let line = blocks[0].header.parent_line.then(body.as_bytes());
         let rival = Tip { id: BlockId([7; 32]), line, ..blocks[0].header.tip() };
         gateway.finalize(rival);
-        for (block, stage) in blocks.iter().zip([Stage::Expired, later, later]) {
-            assert_eq!(gateway.stage(block.id, 60_000).await, stage);
+        assert_eq!(gateway.stage(blocks[0].id, 60_000).await, Stage::Expired);
+        if body == BODY {
+            assert_eq!(gateway.post().await.header.parent_line, blocks[2].header.line);
+            continue;
+        }
+        for block in &blocks[1..] {
+            assert!(gateway.stage(block.id, 60_000).await.is_end());
         }
         assert_eq!(gateway.post().await.parent, rival.id);
     }
@@ -139,6 +147,6 @@ async fn a_post_on_an_expired_block_that_is_the_final_tip_can_be_repeated() {
     let parent = gateway.post().await;
     gateway.finalize(parent.header.tip());
     assert_eq!(gateway.stage(parent.id, 60_000).await, Stage::Expired);
-    let on_it = format!("&parent={}", parent.id);
+    let on_it = format!("parent={}", parent.id);
     assert_eq!(gateway.post_with(&on_it).await.id, gateway.post_with(&on_it).await.id);
 }

@@ -91,7 +91,9 @@ impl Gateway {
             Request::HandIn { header, bundle, .. } => Some((header.clone(), bundle.clone())),
             _ => None,
         };
+        let first = std::sync::Once::new();
         let heard = |sign| {
+            first.call_once(|| tracing::debug!(target: "lattice::block", %block, "handed in"));
             self.tell(Event::Called(
                 call,
                 if sign == Sign::Alone { Outcome::Alone } else { Outcome::Heard },

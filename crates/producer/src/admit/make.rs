@@ -24,7 +24,9 @@ impl Producer {
         let Post { bundle, wishes, .. } = post;
         terms::may_take(&proven.chain, self.key.public())?;
         // The posts that fill a gap come first, and must name their parents.
-        let known = Some(id).filter(|_| post.parent.is_some() || self.lacks().is_none());
+        // Without one, a stored block's body is a second block, unless nothing else can bring the first.
+        let is_plain = || self.lacks().is_none() && !self.is_rebuilding(proven);
+        let known = Some(id).filter(|_| post.parent.is_some() || is_plain());
         self.may_extend(proven, known).map_err(Halt::Doubts)?;
         self.may_build(proven, post)?;
         if post.purpose == Purpose::Block && self.path.above_a_gap().is_empty() {
@@ -38,8 +40,9 @@ impl Producer {
         }
         // A team that states a head may have built on the old module, before it knew of an upgrade.
         let choices = terms::choices(&proven.chain, parent);
-        let is_open =
-            wishes.rules.is_none() && choices.iter().any(|it| it.module != choices[0].module);
+        let is_open = wishes.rules.is_none()
+            && !post.wants_newest
+            && choices.iter().any(|it| it.module != choices[0].module);
         for terms in choices.iter().filter(|_| is_open && wishes.head.is_some()) {
             let Ok(terms) = choose(Some(terms.hash)) else { continue };
             match self.sign_post(proven, (id, parent), post, (terms, None)) {

@@ -34,6 +34,8 @@ struct Held {
     key: PublicKey,
     /// No post waits for it.
     is_stray: bool,
+    /// A try to rebuild it has failed.
+    is_elusive: bool,
 }
 
 #[derive(Default)]
@@ -178,6 +180,13 @@ impl Producer {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether a stored child of the path's top may yet be back by itself.
+    pub(crate) fn is_rebuilding(&self, proven: &Proven) -> bool {
+        let mut held =
+            self.path.top.into_iter().flat_map(|top| self.held_children(proven, top.post));
+        held.any(|it| !it.is_stray && !it.is_elusive)
     }
 
     fn has_recovered(&self, proven: &Proven) -> bool {

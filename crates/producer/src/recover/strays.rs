@@ -43,7 +43,9 @@ impl Producer {
         let siblings = self.recovery.held.entry(PostId::parent_of(&header)).or_default();
         match siblings.iter_mut().find(|it| (it.epoch, it.id, it.key) == (epoch, id, key)) {
             Some(known) => known.is_stray &= is_stray,
-            None => siblings.push_back(Held { epoch, id, header, key, is_stray }),
+            None => {
+                siblings.push_back(Held { epoch, id, header, key, is_stray, is_elusive: false })
+            }
         }
     }
 

@@ -125,7 +125,7 @@ impl Producer {
         if let Some(at) = siblings.iter().position(|it| (it.epoch, it.id) == (held.epoch, held.id))
         {
             let moved = siblings.remove(at);
-            siblings.extend(moved);
+            siblings.extend(moved.map(|it| Held { is_elusive: true, ..it }));
         }
     }
 }

@@ -85,7 +85,9 @@ impl Loss {
 
     pub fn reason(self) -> String {
         let Tip { number, id, .. } = self.0;
-        format!("it has lost to block {id}, which is final with number {number}")
+        format!(
+            "it has lost to block {id}, which is final with number {number}, and chains do not fork"
+        )
     }
 
     pub fn refusal(self) -> Problem {

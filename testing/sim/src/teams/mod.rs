@@ -168,12 +168,18 @@ impl Yard {
     /// Each gateway must end all that it has accepted, and the relay chain bear it out.
     async fn see_all_end(&self) {
         let end_ms = self.now_ms() + ENDING_MS;
+        let mut replace_ms = end_ms - ENDING_MS / 2;
         while self.now_ms() < end_ms {
             let owed = self.posts.lock().owed();
             for &(at, id) in &owed {
                 let Some(status) = self.in_time(self.gateways[at].status(id)).await else {
                     continue;
                 };
+                let is_given_up = |it: &BlockStatus| it.stage.is_dead() && it.lost_to.is_none();
+                if status.as_ref().is_some_and(is_given_up) && self.now_ms() >= replace_ms {
+                    replace_ms = self.now_ms() + PATIENCE_MS;
+                    strangers::replace(self, at).await;
+                }
                 let mut posts = self.posts.lock();
                 posts.require(status.is_some(), || {
                     format!("gateway {at} has forgotten its 200 for {id:?}")

@@ -45,3 +45,9 @@ async fn post_late(yard: &Yard, at: usize, mut rng: ChaCha8Rng) {
         futures::join!(join_all(post.map(|post| yard.post(at, post))), heal);
     }
 }
+
+/// A block that has failed is lost only once another is final in its place, and a stranger posts none.
+pub(super) async fn replace(yard: &Yard, at: usize) {
+    let mut rng = ChaCha8Rng::seed_from_u64(yard.now_ms());
+    yard.post(at, Post::new(body(yard, &mut rng, false).bundle, None)).await;
+}
