@@ -120,8 +120,10 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [accepted-receipts](decisions/gateway/accepted-receipts.md) | A receipt passes once |  |
 | [delivery](decisions/gateway/delivery.md) | A delivery is one state machine, which the simulator runs too, and it ends only on a verified fact. |  |
 | [final-or-lost](decisions/gateway/final-or-lost.md) | A post has two ends, and the final block at its number proves each. Every other answer has the team keep its parent. |  |
+| [followers-and-measured-times](decisions/gateway/followers-and-measured-times.md) | A follower is a gateway without a key. A gateway declares a measured time only where that gains rate, and a wrong measurement drops no post. |  |
 | [gateway-follows-proofs](decisions/gateway/gateway-follows-proofs.md) | A gateway follows its chain by proofs |  |
 | [history-and-archives](decisions/gateway/history-and-archives.md) | History, archives and receipts |  |
+| [lone-backers](decisions/gateway/lone-backers.md) | A backer that has saved a block alone shows the certificate, and its producer adds three. Wider or earlier timers, and a second hand-in after 3 s, were tried and not kept. |  |
 | [messages](decisions/gateway/messages.md) | Messages: the receiver carries the proof |  |
 | [pure-core](decisions/gateway/pure-core.md) | The gateway's decisions move into one state machine without I/O, which every seed plays and the command runs. |  |
 | [pure-mail](decisions/gateway/pure-mail.md) | Messages in the gateway's pure core |  |
@@ -159,6 +161,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [expiry](decisions/reads/expiry.md) | Holders do not sign while relay time is far behind, so that the age of a ruling proves the age of the saving. |  |
 | [proofs-in-solidity](decisions/reads/proofs-in-solidity.md) | A contract verifies today's proofs, with keys in pages that epochs share |  |
 | [proven-stages](decisions/reads/proven-stages.md) | Each number of a chain has a place, to which the state or a ruling commits, so one validator proves any stage. |  |
+| [quick-proofs-for-clients](decisions/reads/quick-proofs-for-clients.md) | Clients keep a poll open at the backers from the certificate on. A quick proof changes what a gateway says, and nothing that it keeps. |  |
 | [signed-words](decisions/reads/signed-words.md) | Signing what has no proof |  |
 
 ## Rules
@@ -244,6 +247,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [changed-tests-migrate](reviews/changed-tests-migrate.md) | Tests that changed when `lattice migrate` replaced the carry-over |  |
 | [changed-tests-orders](reviews/changed-tests-orders.md) | Tests changed for plain terms |  |
 | [changed-tests-quick-proof](reviews/changed-tests-quick-proof.md) | Changed tests: signed refusals and the quick proof |  |
+| [changed-tests-quick-proof-clients](reviews/changed-tests-quick-proof-clients.md) | Tests that changed with the quick proof for clients |  |
 | [changed-tests-recovery](reviews/changed-tests-recovery.md) | Tests that changed with the fixes of a gateway's recovery |  |
 | [changed-tests-revivals](reviews/changed-tests-revivals.md) | Tests that changed with the revivals' fixes |  |
 | [changed-tests-second-reading](reviews/changed-tests-second-reading.md) | A second reading of the tests that changed since aaa20719 |  |

@@ -13,7 +13,7 @@ Nobody else has checked this list yet.
 | `in_an_outage_only_a_repeat_is_answered` and `assert_waits`, of the core | The real gateway's tests demand 500 for a post that may repeat a stored block | 500 there, and 503 elsewhere | 503 was the stronger claim, and could be false |
 | `nothing_new_is_signed_before_a_quorum_has_listed` | No block is stored without that quorum, so the answer advises no force | It names the quorum | The wait and the force are as before |
 | `it_gives_out_no_sibling_of_a_block_that_was_included_…` | The tip's line tells a rival without its header | 500, or `contested` with that rival | Neither is a 200 |
-| `final_under_its_first_id` | A retired key signs no twin | The key changes after the twin is signed | The block has the same three ids |
+| `final_under_its_first_id` | A retired key signs no twin | It no longer looks for that twin | Its ends are the same, but **no id lies between** |
 | `slow_for_a_group` | Other words | "the chain's rules take" | Only the gateway's own run gives them |
 | `expiry.rs` of the deliveries | Their blocks had false heads, which the core finds once backers call them stale | True heads. A twin's children go on | **Weaker for a rival's descendants:** any end will do, since only a proof makes a loss |
 | `in_an_outage_the_repeat_of_a_final_block_is_not_called_untaken` | A restart keeps the proof | That block or 500, and 500 once the log is gone | Neither is "untaken" |
@@ -42,6 +42,6 @@ Nobody else has checked this list yet.
 | `disk/tests.rs` | `log/tests.rs`, and for bug 209 `a_backup_neither_drops_a_later_post_nor_revives_a_dropped_one`. The final tip has no file of its own. Nothing reads a death in the first release's own words |
 | `ledger/tests.rs`, `rate.rs` | The core's tests of ends, looks and room |
 | `restore/tests.rs` | The three cases on damaged backups |
-| `a_block_that_gets_its_first_id_back_is_known_by_it` | It wrote `twins.json`. The case `final_under_its_first_id` does the same with real changes |
+| `a_block_that_gets_its_first_id_back_is_known_by_it` | It wrote `twins.json`. A post now keeps all its ids, and no list maps them |
 
 The stand-in's signed overrun now says "the cause", which `a_burst_that_failed_runs_have_used_up_does_not_hide_them` looks for.

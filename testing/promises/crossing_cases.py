@@ -63,7 +63,7 @@ def loser_before_a_revival(net: Net) -> bool:
     return not denied
 
 
-@case("landing", open_bug=2642)
+@case("landing")
 def links_after_a_restart(net: Net) -> bool:
     """A later epoch's proofs that a gateway reads from its own disk still verify with the first genesis (P109)."""
     net.n = 4

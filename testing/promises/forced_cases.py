@@ -4,7 +4,7 @@ import json
 import subprocess
 from typing import Any
 
-from acts import bring_back
+from acts import bring_back, each
 from gateway_cases import limits, stage, update
 from net import LATTICE, Net, Server
 from postman import ZERO, until
@@ -74,8 +74,11 @@ def descendants_of_a_lost_block(net: Net) -> bool:
 
 @case("landing")
 def a_queue_is_listed_and_shortened(net: Net) -> bool:
-    """`queue drop` frees a place for good, and a running gateway's queue is left alone."""
+    """`queue drop` frees a place unless validators hold its block, and leaves a running gateway alone."""
     gateway, ids = stored_queue(net)
+    each(Server.kill, net.v)
+    for number in (9, 10):
+        ids.append(post(net, gateway, payment(number), f"parent={ids[-1]}&current=false")["id"])
 
     def queue(*words: str) -> Any:
         line = [LATTICE, "gateway", "queue", *words, "--data", gateway.data, "--json"]
@@ -84,8 +87,8 @@ def a_queue_is_listed_and_shortened(net: Net) -> bool:
 
     assert "another gateway" in queue("drop", "5")
     gateway.kill()
-    assert (queue("list"), queue("drop", "7"), queue("list")) == (ids[5:], ids[7:], ids[5:7])
-    bring_back([gateway])
-    print(stages := [stage(net, gateway, block) for block in ids[5:]])
-    new = post(net, gateway, b"\0\0a replacement", f"parent={ids[6]}")
-    return stages[2:] == ["dropped"] * 2 and "dropped" not in stages[:2] and new["number"] == 7
+    assert (queue("list"), queue("drop", "8"), queue("list")) == (ids[5:], ids[8:], ids[5:8])
+    bring_back([*net.v, gateway])
+    new = post(net, gateway, b"\0\0a replacement")
+    print(stages := [stage(net, gateway, block) for block in ids[8:]])
+    return bool(stages[1:] == ["dropped"] * 2 and new["parent"] == ids[8])

@@ -48,6 +48,21 @@ Bug 1020 demands a look that began after the post arrived. Bug 1790 shows that a
 The core first had the last row. We took it out before the switch, since it made a 200 weaker than the old gateway's, and its safety was a matter of timing.
 The rows are from the tests in `crates/producer/tests`, on a scripted edge.
 
+### A new block needs only a glance
+
+On real processes a look took three round trips, and not the one that we had scripted. A busy chain changes with every relay block, so each voucher waited for one, and then needed a proof.
+But what had changed was only the gateway's own blocks, which are in no new block's way. So validators [outline their uncertain states](../../../docs/gateway.md#what-each-answer-rests-on) at once.
+
+| `fast_chain`, a block due each 100 ms, 4 validators 100 ms away | median post | blocks in a minute |
+|---|---|---|
+| A look | 0.30 s | 200 |
+| **A glance** | 0.13 s | 411 |
+| `current=false` | 0.02 s | 600 |
+
+Each row is one run of a debug build on a loaded machine. A chain of 100 ms still falls behind at that distance.
+The other way was to guess each digest that the chain could have, but that saves only the proof, and a grant changes the digest too.
+A glance costs a second kind of look in the core. Repeats and refusals can take one round trip more, since their look follows it.
+
 ### The log counts in block numbers
 
 A `SegmentStore` forgets by deadlines. The core gives it block numbers for those, so no wrong clock can cost a record, and the store needs no deletion.
