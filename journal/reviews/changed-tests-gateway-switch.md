@@ -15,7 +15,7 @@ Nobody else has checked this list yet.
 | `it_gives_out_no_sibling_of_a_block_that_was_included_…` | The tip's line tells a rival without its header | 500, or `contested` with that rival | Neither is a 200 |
 | `final_under_its_first_id` | A retired key signs no twin | It no longer looks for that twin | Its ends are the same, but **no id lies between** |
 | `slow_for_a_group` | Other words | "the chain's rules take" | Only the gateway's own run gives them |
-| `expiry.rs` of the deliveries | Their blocks had false heads, which the core finds once backers call them stale | True heads. A twin's children go on | **Weaker for a rival's descendants:** any end will do, since only a proof makes a loss |
+| `expiry.rs` of the deliveries | Their blocks had false heads, which the core finds once backers call them stale | True heads. A twin's children go on | **Weaker for a rival's descendants:** they are `dropped` and not `orphaned`, since only a proof makes a loss |
 | `in_an_outage_the_repeat_of_a_final_block_is_not_called_untaken` | A restart keeps the proof | That block or 500, and 500 once the log is gone | Neither is "untaken" |
 | The simulator's wait for every 200 | Seed 159 left a stranger's orphans at the chain's end, where no proof can decide them | After 30 s, a replacement is posted for a block that has failed, as the manual says | Each must still be final or lost, in the same minute |
 | `a_chain_of_100_ms_…`, of the core | A look is never older than its post | It keeps up at 80 ms, and at 110 ms with `current=false` | **It is weaker.** Bug 1790 stays open |
@@ -33,6 +33,7 @@ Nobody else has checked this list yet.
 | `crossing_mail`, `lost_line_old_silence`, `ended_before_a_change` | They wait for other files, or look in another folder |
 | `wrong_payee`, `proofless_sync`, `read_of_an_absent_archive` | A restart no longer forgets proofs, so they remove `log` too |
 | `expect_the_same_from` | It asks for each block's stage, and reads no folder `dead` |
+| `both_servers_give_…_what_the_alerts_name` | Its gateway has an archive, whose disk has alerts now |
 | The migrations | `migrate gateway` needs no key |
 
 ## Deleted with their code

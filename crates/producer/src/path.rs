@@ -7,11 +7,12 @@
 use crate::{
     Producer,
     event::{Answer, Ask},
+    queue::Entry,
     record::{Cause, PostId, Record, Signed},
     sign::Draft,
     terms,
     timing::Declared,
-    view::Proven,
+    view::{End, Proven},
 };
 use lattice_protocol::{BlockId, Digest, Line, Tip};
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,8 +102,15 @@ impl Producer {
         for (post, entry) in self.queue.open() {
             let is_loose = !self.queue.is_live(entry.parent) || self.path.is_stranded(entry.parent);
             let is_lost = entry.newest().signed.is_on_own && self.queue.has_no_trace(entry.parent);
+            let has_expired = |it: &Entry| matches!(it.end, Some(End::Expired));
             if post.number <= top.post.number + 1 {
-                continue;
+                // No proof is left that could end it.
+                if entry.parent.number == top.post.number
+                    && entry.parent != top.post
+                    && self.queue.get(entry.parent).is_some_and(has_expired)
+                {
+                    self.path.stranded.insert(post);
+                }
             } else if is_lost || self.path.above_a_gap.contains(&entry.parent) {
                 self.path.above_a_gap.extend(self.queue.is_live(post).then_some(post));
             } else if is_loose {

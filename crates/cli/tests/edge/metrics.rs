@@ -14,7 +14,7 @@ const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 fn scrape() -> [String; 2] {
     let (network, address) = (Network::found(), free_address());
-    let _running = (network.start_all(), gateway(&network, address, &[]));
+    let _running = (network.start_all(), gateway(&network, address, &["--archive=archive"]));
     [network.configs[0].api, address].map(|at| eventually("it answers", || get(at, "/metrics")))
 }
 

@@ -135,7 +135,7 @@ async fn the_gateway_carries_on_from_a_rival_whose_proof_has_expired() {
             continue;
         }
         for block in &blocks[1..] {
-            assert!(gateway.stage(block.id, 60_000).await.is_end());
+            assert_eq!(gateway.stage(block.id, 60_000).await, Stage::Dropped);
         }
         assert_eq!(gateway.post().await.parent, rival.id);
     }

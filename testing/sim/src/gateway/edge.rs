@@ -271,7 +271,10 @@ impl Edge {
         for record in &batch.records {
             tracing::debug!(?record, "SIM gateway writes");
             watch.wrote(record);
-            if let Record::Signed(signed) = record {
+            // A repeat writes an earlier run's record again, maybe before this run has found its epoch.
+            if let Record::Signed(signed) = record
+                && signed.epoch <= self.home().site.validator_set.epoch()
+            {
                 let home = self.in_epoch(signed.epoch);
                 let known = home.site.checker.truth(signed.header.id());
                 let truth = known.unwrap_or_else(|| bodies.truth(&home, key, signed).into());
