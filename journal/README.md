@@ -33,6 +33,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [late-and-slow-checkers](decisions/approval/late-and-slow-checkers.md) | Collectors plan a long run without the slowest checkers, and replace fewer no-shows while approvals still come. |  |
 | [no-shows](decisions/approval/no-shows.md) | No-shows are replaced after half the time, and silent holders sooner |  |
 | [one-run](decisions/approval/one-run.md) | Among up to fourteen validators, a costly block's backers make its certificate, so it is run five times at once, and not thirteen times in two rounds. |  |
+| [quick-proof](decisions/approval/quick-proof.md) | A quorum signs the approved block |  |
 | [running-and-queued-checkers](decisions/approval/running-and-queued-checkers.md) | A collector's stall timer counts the block's run, and a stream of late approvals counts on uneven links. The heaviest cascade remains. |  |
 | [slow-backers](decisions/approval/slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
 | [summed-approvals](decisions/approval/summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
@@ -252,6 +253,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [changed-tests-revivals](reviews/changed-tests-revivals.md) | Tests that changed with the revivals' fixes |  |
 | [changed-tests-second-reading](reviews/changed-tests-second-reading.md) | A second reading of the tests that changed since aaa20719 |  |
 | [changed-tests-settled-states](reviews/changed-tests-settled-states.md) | Changed tests: settled states |  |
+| [changed-tests-third-reading](reviews/changed-tests-third-reading.md) | A reading of the tests that changed with quick proofs, the meter and the new gateway |  |
 | [changed-tests-trust](reviews/changed-tests-trust.md) | Tests changed for signed words, halts and retired keys |  |
 | [changed-tests-versions](reviews/changed-tests-versions.md) | Tests changed for one version |  |
 | [hand-over-new-user](reviews/hand-over-new-user.md) | A reader who knew nothing of the project used the shortened manual as a team, an operator and a maintainer. All worked as written except a change of validators behind proxies. |  |
@@ -269,6 +271,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [review-of-f62fe12](reviews/review-of-f62fe12.md) | Each finding is listed with its fix and its test. |  |
 | [review-of-halts-anchors-and-revivals](reviews/review-of-halts-anchors-and-revivals.md) | Review of halts, anchors and revivals |  |
 | [review-of-quick-proofs-and-lending](reviews/review-of-quick-proofs-and-lending.md) | Review of quick proofs, settled states and lending |  |
+| [review-of-revivals-and-room](reviews/review-of-revivals-and-room.md) | Review of bound reports, kept blocks and the keepers' room |  |
 | [review-of-terms-lines-and-keepers](reviews/review-of-terms-lines-and-keepers.md) | Review of terms, lines and keepers: a lost message, a false `lost_to`, and two siblings |  |
 | [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [changed-tests](reviews/changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |

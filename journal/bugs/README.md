@@ -616,12 +616,13 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2580](bug-2580-an-overtaken-queue-at-a-handover.md) | A queue that two orders had overtaken lost blocks on its way to version 4. | fixed |
 | [2581](bug-2581-a-borrower-had-no-spare.md) | A chain that had borrowed never had a spare token at its backers. | fixed |
 | [2582](bug-2582-floors-rode-free.md) | Loans exceeded the genesis's blocks a second. | fixed |
+| [2583](bug-2583-a-pool-that-overran.md) | Lent blocks that overran were pending for 74 s. | fixed |
 | [2600](bug-2600-a-withdrawn-report.md) | A withdrawn report lets a revival revert a final block. | fixed |
 | [2601](bug-2601-a-second-successor.md) | A closed epoch gets a second successor from backups. | fixed |
 | [2602](bug-2602-a-revival-keeps-hearsay.md) | A revival keeps an offence that retired keys forged. | fixed |
 | [2603](bug-2603-a-revival-forgets-the-epoch-before.md) | A revived epoch calls blocks expired that an earlier one still serves. | fixed |
 | [2640](bug-2640-a-revival-forgot-the-epoch-before.md) | A revival forgets the epoch before the one that it revives. | fixed |
 | [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | fixed |
-| [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | **open** |
+| [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | fixed |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |

@@ -181,6 +181,7 @@ impl Producer {
                 let patience_ms = if is_moving { PATIENCE_MS } else { GLANCE_MS };
                 Err(self.is_due(arrival.at.ms() + patience_ms).then_some(why)?)
             }
+            Err(Halt::Doubts(why)) if self.has_long_lacked_lists() => Err(arrival.in_doubt(why)),
             Err(Halt::Doubts(why)) => Err(self.wait(arrival, why)?),
             Err(Halt::Waits(what)) if is_sure => {
                 let why = Code::Unavailable.because(format!("the gateway waits for {what}"));

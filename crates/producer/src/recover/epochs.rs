@@ -94,6 +94,12 @@ impl Producer {
         !self.is_due(since_ms + COURTESY_MS)
     }
 
+    /// To hold a post for them would then only hold its team up.
+    pub(crate) fn has_long_lacked_lists(&self) -> bool {
+        let Survey::Listing { since_ms, .. } = self.recovery.survey else { return false };
+        since_ms + COURTESY_MS < self.now.ms()
+    }
+
     pub(super) fn mark_whole(&mut self, proven: &Proven) {
         let epoch = proven.epoch();
         if epoch > self.recovery.whole_before.max(1) && self.has_recovered(proven) {

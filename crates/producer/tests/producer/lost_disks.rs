@@ -239,6 +239,7 @@ fn a_silent_epoch_is_waited_for_unless_it_has_retired_or_never_had_the_chain() {
             bench.first_epoch = 2;
             bench.restart();
         }
+        bench.run(5000);
         assert_eq!(bench.ask(post("new", None)).unwrap().number, 1);
     }
 }
