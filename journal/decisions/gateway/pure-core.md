@@ -137,6 +137,12 @@ The black-box cases found what the seeds had never demanded of the core. It had 
 
 An old queue is not converted, but posted to the core. Its blocks have no lines, and only the chain's tip at its arrival in version 4 gives them, which a conversion without a network lacks.
 
+| on real processes, one run each, debug build, loaded machine | |
+|---|---|
+| 30 posts of 5 MiB, ten a second, the gateway on two cores, the validators on two more | 42 ms for the median post, and 118 ms at most. 43 ms of CPU each |
+| Four of ten validators go silent | One post of 1.7 s, then 0.25 s each. It was 1.75 s each |
+| A change of validators, on one machine | The slowest post took 0.27 s. Not measured at a distance |
+
 ### Left open
 
 - **The real gateway does not run the core's office.** It keeps `gateway/src/mail`.

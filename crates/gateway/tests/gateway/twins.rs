@@ -130,10 +130,11 @@ async fn the_same_bundle_after_a_dropped_parents_rival_is_no_twin() {
     });
     assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
     after_a_rival(&mut own);
-    keep_only(&validators, &twins_of(&validators, &own));
-    let tip = async || gateway.get("/v1/chains/chain-0").await.1["final"]["number"].as_u64();
-    until(async || tip().await.filter(|&number| number == 3)).await;
-    assert_eq!(stage_after(&gateway, &own[1], "received").await["stage"], "dropped");
+    let finals = twins_of(&validators, &own);
+    keep_only(&validators, &finals);
+    // Either proof may come first, and each shows that it is lost.
+    let end = stage_after(&gateway, &own[1], "dropped").await;
+    assert!(finals[..2].iter().any(|it| end["lost_to"] == json!(it.ruling.block)), "{end}");
 }
 
 /// Bug 1526. Its deliveries hear of no end, so its own blocks are still alive.
