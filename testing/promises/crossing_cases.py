@@ -1,6 +1,7 @@
 """Short cases for what the acts of crossed_acts.py have found. cases.py runs them."""
 
 import json
+from time import sleep
 
 import changes
 from acts import each, submit
@@ -79,3 +80,23 @@ def links_after_a_restart(net: Net) -> bool:
         if net.cli("verify", "proof.json")["code"]:
             return False
     return True
+
+
+@case("landing", open_bug=2643)
+def tip_while_the_ruling_comes(net: Net) -> bool:
+    """A gateway's tip never falls behind a block that it has called final, whenever the read begins (P44, P316)."""
+    net.n = 4
+    net.found(pace_ms=60)
+    net.register("a")
+    gateway, behind = net.gateway("a"), []
+
+    def tip_after(delay_s: float) -> int:
+        sleep(delay_s)
+        return settled_answer(net, gateway, "/v1/chains/a")["got"]["final"]["number"]
+
+    net.v[3].pause()  # A read that asks this one for the chain's backers then outlasts its look.
+    for _ in range(40):
+        number = net.ask(gateway, "/v1/chains/a/blocks?wait=final", b"\0\0")["got"]["number"]
+        behind += [(number, it) for it in at_once(tip_after, [0, 0.03, 0.06]) if it < number]
+    print("blocks, and the tips that were given after them:", behind)
+    return not behind
