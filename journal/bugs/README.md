@@ -625,6 +625,6 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2640](bug-2640-a-revival-forgot-the-epoch-before.md) | A revival forgets the epoch before the one that it revives. | fixed |
 | [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | fixed |
 | [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | fixed |
-| [2643](bug-2643-a-tip-behind-a-quick-proof.md) | A gateway's tip falls behind a quick proof that it has told of. | **open** |
+| [2643](bug-2643-a-tip-behind-a-quick-proof.md) | A gateway's tip falls behind a quick proof that it has told of. | fixed |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |

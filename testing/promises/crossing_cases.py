@@ -82,7 +82,7 @@ def links_after_a_restart(net: Net) -> bool:
     return True
 
 
-@case("landing", open_bug=2643)
+@case("landing")
 def tip_while_the_ruling_comes(net: Net) -> bool:
     """A gateway's tip never falls behind a block that it has called final, whenever the read begins (P44, P316)."""
     net.n = 4

@@ -32,13 +32,13 @@ impl Client {
         let group = async { Ok(self.ask_group(name).await.unwrap_or_default()) };
         let (proven, (backers, spare_backers, _)) =
             tokio::try_join!(self.proven_chain(name), group)?;
-        Ok(self.with_quick_tip(ChainInfo { backers, spare_backers, ..proven.info }))
+        Ok(self.with_proven_tip(ChainInfo { backers, spare_backers, ..proven.info }))
     }
 
-    /// The relay chain's final tip is only "at least".
-    fn with_quick_tip(&self, info: ChainInfo) -> ChainInfo {
-        let quick = self.memory().borrow().quick.get(&info.name).copied();
-        let at_least = |tip: Tip| quick.filter(|it| it.number > tip.number).unwrap_or(tip);
+    /// The relay chain's final tip is only "at least". A quick proof's ruling may have come since the look.
+    fn with_proven_tip(&self, info: ChainInfo) -> ChainInfo {
+        let proven = self.memory().borrow().final_tip(&info.name);
+        let at_least = |tip: Tip| proven.filter(|it| it.number > tip.number).unwrap_or(tip);
         ChainInfo { finalized: at_least(info.finalized), included: at_least(info.included), ..info }
     }
 
@@ -74,7 +74,7 @@ impl Client {
         let prove = |(name, backers, spare_backers)| async move {
             let proven = self.first(|at| self.chain_at_least(at, &name, least)).await.ok();
             let info = proven.map(|it| ChainInfo { backers, spare_backers, ..it.info });
-            (name, info.map(|it| self.with_quick_tip(it)))
+            (name, info.map(|it| self.with_proven_tip(it)))
         };
         Ok(stream::iter(listed).map(prove).buffered(CHAINS_AT_ONCE).collect().await)
     }

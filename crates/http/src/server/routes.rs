@@ -337,9 +337,18 @@ struct Kind {
     quick: bool,
 }
 
+/// A finality proof of either kind.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+#[serde(untagged)]
+#[allow(clippy::large_enum_variant, reason = "it is never stored")]
+enum EitherProof {
+    Ruled(Proof),
+    Quick(QuickProof),
+}
+
 /// A block's finality proof, for `lattice verify`.
 #[utoipa::path(get, path = "/v1/blocks/{id}/proof", params(("id" = BlockId, Path), Wait, Hint, Since, Anchoring, Kind),
-    responses((status = 200, description = "Its proof. With `quick`, it may be a `QuickProof`", body = Proof)))]
+    responses((status = 200, description = "Its proof. Only with `quick` may it be a `QuickProof`", body = EitherProof)))]
 async fn proof(
     State(site): State<Site>,
     Path(id): Path<BlockId>,
@@ -348,13 +357,14 @@ async fn proof(
     (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
     Query(Kind { quick }): Query<Kind>,
     meter: Option<Extension<Meter>>,
-) -> Result<Response, Problem> {
+) -> Result<Json<EitherProof>, Problem> {
     let ruling = tokio::select! {
         biased;
-        proof = site.reads.quick_proof(id), if quick => return Ok(Json(proof).into_response()),
+        proof = site.reads.quick_proof(id), if quick => return Ok(Json(EitherProof::Quick(proof))),
         ruling = site.ruling(Subject::Block(id), (wait.time(), hint)) => ruling?,
     };
-    Ok(site.anchored(only_final(ruling)?, (since, anchoring), meter).await?.into_response())
+    let Json(proof) = site.anchored(only_final(ruling)?, (since, anchoring), meter).await?;
+    Ok(Json(EitherProof::Ruled(proof)))
 }
 
 /// The proof of a block's end: final, invalid, orphaned or lapsed.
