@@ -16,6 +16,15 @@ def settled_answer(net: Net, server: Server, path: str) -> dict:
     return until(path, lambda: (it := net.ask(server, path))["status"] not in (0, 429, 503) and it)
 
 
+def store_rivals(net: Net) -> list[str]:
+    """Founds a network, and gives its stored blocks. Four of them have lost."""
+    net.found(pace_ms=40)
+    net.register("a")
+    while len({number for _, number, _ in net.saved}) > len(net.saved) - 4:
+        at_once(lambda backers: submit(net, "a", rules.recipe(net.rng, 3000), "--backers", backers), ["0,1", "2,3"])
+    return [block for _, _, block in net.saved]
+
+
 @case("landing")
 def revived_after_a_change(net: Net) -> bool:
     """The epoch before a revived one still runs, and has the bundles and proofs of its last day (P108, P293)."""
@@ -42,11 +51,7 @@ def revived_after_a_change(net: Net) -> bool:
 def loser_before_a_revival(net: Net) -> bool:
     """Blocks that were stored and never included outlast a revival with lost disks, and then a change (P2)."""
     net.n = 4
-    net.found(pace_ms=40)
-    net.register("a")
-    while len({number for _, number, _ in net.saved}) > len(net.saved) - 4:
-        at_once(lambda backers: submit(net, "a", rules.recipe(net.rng, 3000), "--backers", backers), ["0,1", "2,3"])
-    gateway, blocks = net.gateway("a"), [block for _, _, block in net.saved]
+    blocks, gateway = store_rivals(net), net.gateway("a")
     each(Server.kill, net.v), each(Server.wipe, net.v[:2])
     _, genesis = revive(net, net.v)
     each(Server.start, net.v), each(Server.whole, net.v)
@@ -100,3 +105,21 @@ def tip_while_the_ruling_comes(net: Net) -> bool:
         behind += [(number, it) for it in at_once(tip_after, [0, 0.03, 0.06]) if it < number]
     print("blocks, and the tips that were given after them:", behind)
     return not behind
+
+
+@case("landing", open_bug=2644)
+def proof_of_a_loser_after_a_revival(net: Net) -> bool:
+    """A stored block that was never included is `not-final` after a revival, as it was before (P36, P326)."""
+    net.n = 4
+    blocks = store_rivals(net)
+
+    def codes() -> set[str | None]:
+        paths = [f"/v1/blocks/{block}/{part}" for block in blocks for part in ("proof", "ruling")]
+        return {settled_answer(net, server, path)["got"].get("code") for server in net.v for path in paths}
+
+    assert codes() == {None, "not-final"}
+    each(Server.kill, net.v)
+    revive(net, net.v)
+    each(Server.start, net.v), each(Server.whole, net.v)
+    print(after := codes())
+    return after == {None, "not-final"}
