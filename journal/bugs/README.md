@@ -607,7 +607,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2380](bug-2380-one-proxy-for-all.md) | One proxy counts as all validators. | fixed |
 | [2381](bug-2381-all-restored.md) | Restoring all backups forks the chains silently. | **fixed in part** |
 | [2440](bug-2440-a-force-gave-up-all-lists.md) | A force of one number let a sibling in at a later one. | fixed |
-| [2500](bug-2500-a-quick-final-expires.md) | A block that was final by its quick proof is later called expired. | **open** |
+| [2500](bug-2500-a-quick-final-expires.md) | A block that was final by its quick proof is later called expired. | fixed |
 | [2520](bug-2520-one-bundle-had-two-lines.md) | One bundle had two lines, so it was called lost and became final twice. | fixed |
 | [2521](bug-2521-a-guessed-line-was-passed-on.md) | A guessed line was passed on, so a standby called a final body lost. | fixed |
 | [2540](bug-2540-unsigned-refusals.md) | One proxy has a gateway drop sound blocks. | fixed |
@@ -626,5 +626,6 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | fixed |
 | [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | fixed |
 | [2643](bug-2643-a-tip-behind-a-quick-proof.md) | A gateway's tip falls behind a quick proof that it has told of. | fixed |
+| [2644](bug-2644-no-record-of-a-stored-block.md) | After a revival, the proof of a stored block gets "no record". | **open** |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |

@@ -126,6 +126,7 @@ impl Producer {
         };
         records.into_iter().for_each(|record| producer.apply(record, Written::default()));
         producer.queue.settle(&producer.view);
+        producer.forget_quick_proofs();
         producer
     }
 
@@ -225,7 +226,10 @@ impl Producer {
             }
             Record::Dropped { post, turn, cause } => self.queue.add_drop(post, turn, cause),
             Record::Final(proof) => self.view.add_proof(proof),
-            Record::Quick(proof) => self.quick.add(proof, written),
+            Record::Quick(proof) => {
+                self.view.add_quick(proof.header.clone());
+                self.quick.add(proof, written);
+            }
             Record::Recovered { epoch } => self.note_recovered(epoch),
             Record::Lacks(key) => self.note_lacking(key),
             Record::GivenUp(key) => self.note_given_up(key),

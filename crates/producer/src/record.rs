@@ -243,7 +243,7 @@ impl Record {
             Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
             Self::Recovered { .. } => u64::MAX,
             Self::Lacks(key) | Self::GivenUp(key) => key.number().saturating_add(REMEMBERED),
-            Self::Quick(proof) => proof.header.number,
+            Self::Quick(proof) => proof.header.number.saturating_add(REMEMBERED),
             Self::Mail(fact) => fact.kept_until(),
         }
     }

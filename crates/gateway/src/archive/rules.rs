@@ -94,7 +94,9 @@ impl Gateway {
         number: Option<u64>,
         hash: Option<Digest>,
     ) -> Result<Option<TimedRules>, Problem> {
-        let Some(number) = number.filter(|it| *it <= self.final_number()) else { return Ok(None) };
+        let Some(number) = number.filter(|it| (1..=self.final_number()).contains(it)) else {
+            return Ok(None);
+        };
         let named = self.kept_header_at(name, number).await?.map(|it| it.rules);
         let Some(hash) = named.filter(|it| hash.is_none_or(|asked| asked == *it)) else {
             return Ok(None);

@@ -66,6 +66,13 @@ impl Finality {
 }
 
 impl End {
+    /// Its ruling has expired. Its team may have been told of the block that a `quick` proof has shown final.
+    pub(super) fn without_ruling(post: PostId, quick: Option<&Header>) -> Self {
+        quick
+            .filter(|it| PostId::of(it) == post)
+            .map_or(Self::Expired, |it| Self::Final(Win(it.id())))
+    }
+
     /// What it means for the post's children, if anything.
     pub fn passed_on(self) -> Option<Self> {
         matches!(self, Self::Lost(_)).then_some(self)

@@ -44,6 +44,8 @@ pub(crate) struct View {
     finals: BTreeMap<u64, Finality>,
     /// Final numbers whose proofs nobody has any more.
     expired: BTreeSet<u64>,
+    /// The newest blocks that have had quick proofs.
+    quick: BTreeMap<u64, BlockId>,
     /// The queue's own, and those that were fetched. A header claims nothing about its block.
     headers: BTreeMap<BlockId, Header>,
 }
@@ -119,8 +121,26 @@ impl View {
     pub fn end_of(&self, post: PostId, parent: PostId) -> Option<End> {
         let by_own_number = || Some(self.finality(post.number)?.end_of(post));
         let by_parent = || self.finality(parent.number)?.end_of(parent).passed_on();
-        let by_age = || self.expired.contains(&post.number).then_some(End::Expired);
+        let by_age = || {
+            self.expired
+                .contains(&post.number)
+                .then(|| End::without_ruling(post, self.quickly_final(post.number)))
+        };
         by_own_number().or_else(by_parent).or_else(by_age)
+    }
+
+    pub fn add_quick(&mut self, header: Header) {
+        self.quick.insert(header.number, header.id());
+        self.add_header(header);
+        if self.quick.len() > 2 * crate::record::REMEMBERED as usize {
+            self.quick.pop_first();
+        }
+    }
+
+    /// The block with this number, if it or a descendant has had a quick proof.
+    fn quickly_final(&self, number: u64) -> Option<&Header> {
+        let proven = self.header(*self.quick.range(number..).next()?.1);
+        std::iter::successors(proven, |it| self.header(it.parent)).find(|it| it.number <= number)
     }
 
     /// Whether its line may be a guess, so that another line at its number shows nothing. It is none if

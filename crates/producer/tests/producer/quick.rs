@@ -64,3 +64,22 @@ fn validators_who_have_gone_back_cannot_call_a_proven_post_lost() {
     assert_eq!(bench.status(&block).lost_to, None);
     assert!(bench.ask(post("a", Some(BlockId::ZERO))).err().is_none_or(|it| it.lost_to.is_none()));
 }
+
+/// Bug 2500.
+#[test]
+fn it_stays_final_although_its_ruling_has_expired_unseen() {
+    let mut bench = Bench::new();
+    let blocks = bench.queue(["a", "b", "c", "d"]);
+    bench.run(50);
+    prove(&mut bench, &blocks[1]);
+    bench.run(50);
+    blocks.iter().for_each(|it| bench.finalize(it));
+    bench.expired = 3;
+    for _ in 0..2 {
+        bench.restart();
+        bench.run(1000);
+        let stages = blocks.each_ref().map(|it| bench.status(it).stage);
+        assert_eq!(stages, [Stage::Final, Stage::Final, Stage::Expired, Stage::Final]);
+        assert_eq!(bench.ask(post("a", Some(BlockId::ZERO))).unwrap().id, blocks[0].id());
+    }
+}
