@@ -22,6 +22,7 @@ Nobody else has checked this list yet.
 | `the_same_bundle_after_a_dropped_parents_rival_is_no_twin` | The core ends a dropped post too, so the test raced its proofs | The post ends with `lost_to` | A twin would be `final` |
 | `a_block_that_a_gateway_calls_refused_does_not_become_final` | A quick proof lets it freeze the validators before the ruling, and an included block then gets 503 | It asks once, for the gateway's own stage | A gateway that had refused the block would say so |
 | `a_queue_is_listed_and_shortened`, which came with the switch and never passed | It demanded that a drop frees a stored block's place, and a start takes such a block up again | The stored block comes back, and the two above it stay dropped | **It is milder.** Its first demand would have had a sibling of a stored block signed |
+| The tests that use `keep_only` | A stale hand-in had the core find their false heads, if that came before the proofs | Backers are busy instead | No demand has changed. `expiry.rs` has stale hand-ins with true heads |
 | `a_chain_of_100_ms_…`, of the core | A look is never older than its post | It keeps up at 80 ms, and at 110 ms with `current=false` | **It is weaker.** Bug 1790 stays open |
 | Two tests of old looks, and the simulator's checker | The same | No 250 ms of grace | Stricter |
 | `end_of_a_slow_block` | The core asks for the proof, and hands in no more | It counts both kinds of request, to 16 | The ends that it demands are the same |
