@@ -15,7 +15,7 @@ use lattice_http::{
     server::Permits,
     wire::{BlockStatus, Stage},
 };
-use lattice_protocol::{BlockId, ChainName, Proof, Tip, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, Tip, ValidatorSet};
 use lattice_relay::State;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -127,16 +127,37 @@ impl Predecessor {
             return Ok(proof);
         }
         self.unless_sought(|_, tip| tip.id == id)?;
-        if let Some(estate) = self.estate_for(&own)
-            && let Some(proof) =
-                self.within(estate.ruling(id, Reach::now() != Reach::Glance)).await?
-        {
-            return Ok(proof);
+        if let Some(estate) = self.estate_for(&own) {
+            let thorough = Reach::now() != Reach::Glance;
+            if let Some(proof) = self.within(estate.ruling(id, thorough)).await? {
+                return Ok(proof);
+            }
+            if let Some(header) = self.within(estate.header(id, thorough)).await?
+                && self.was_not_final(estate, &header).await?
+            {
+                return Err(Code::NotFinal.because("it was stored, and has not become final"));
+            }
         }
         match Reach::now() {
             Reach::Glance => self.ask(own, async |old| glance(&old, id).await).await,
             _ => self.ask(own, async |old| old.ruling(id).await).await,
         }
+    }
+
+    /// That no proof is left shows nothing, since it may have been lost with the disks.
+    async fn was_not_final(&self, estate: &Estate, header: &Header) -> Result<bool, Problem> {
+        let Header { chain, number, .. } = header;
+        if self.tip_at_start(chain).is_some_and(|tip| *number > tip.number) {
+            return Ok(true);
+        }
+        let winner = self.within(estate.final_block(chain, *number)).await?;
+        Ok(winner.is_some_and(|it| it.header != *header))
+    }
+
+    fn tip_at_start(&self, name: &ChainName) -> Option<Tip> {
+        let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
+        let arrived = || (self.state)().arrived_tips()?.get(name).copied();
+        chain.map(|chain| chain.tip.into()).or_else(arrived)
     }
 
     pub async fn final_block(
@@ -150,13 +171,7 @@ impl Predecessor {
             return Ok(proof);
         }
         self.unless_sought(|chain, tip| (chain, tip.number) == (name, number))?;
-        let chain = self.validator_set.opening().and_then(|opening| opening.chain(name));
-        let arrived = || (self.state)().arrived_tips()?.get(name).copied();
-        if chain
-            .map(|chain| chain.tip.into())
-            .or_else(arrived)
-            .is_none_or(|tip| number > tip.number)
-        {
+        if self.tip_at_start(name).is_none_or(|tip| number > tip.number) {
             return Err(own);
         }
         if let Some(estate) = self.estate_for(&own)
