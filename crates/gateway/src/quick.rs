@@ -29,8 +29,8 @@ impl Gateway {
         {
             return status;
         }
-        let BlockStatus { timeline, replaces, .. } = status;
-        BlockStatus { timeline, replaces, ..BlockStatus::new(&status.header, Stage::Final) }
+        // Only the ruling completes a timeline, and a final block has one for good.
+        BlockStatus { replaces: status.replaces, ..BlockStatus::new(&status.header, Stage::Final) }
     }
 
     /// It never ends for a block that gets none.
