@@ -197,6 +197,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 |---|---|---|
 | [audit](decisions/testing/audit.md) | A drill believes only signatures, bytes and exit statuses. |  |
 | [emulated-links](decisions/testing/emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |  |
+| [five-hundred-machines-on-version-4](decisions/testing/five-hundred-machines-on-version-4.md) | Version 4 on 500 virtual machines, 100 ms apart: the question, written before the runs. |  |
 | [gate](decisions/testing/gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |  |
 | [honest-drills](decisions/testing/honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [mechanisms](decisions/testing/mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |  |
@@ -273,6 +274,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [review-of-quick-proofs-and-lending](reviews/review-of-quick-proofs-and-lending.md) | Review of quick proofs, settled states and lending |  |
 | [review-of-revivals-and-room](reviews/review-of-revivals-and-room.md) | Review of bound reports, kept blocks and the keepers' room |  |
 | [review-of-terms-lines-and-keepers](reviews/review-of-terms-lines-and-keepers.md) | Review of terms, lines and keepers: a lost message, a false `lost_to`, and two siblings |  |
+| [review-of-the-glance-and-followers](reviews/review-of-the-glance-and-followers.md) | Review of the glance, quick proofs at a gateway, followers and measured times |  |
 | [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
 | [changed-tests](reviews/changed-tests.md) | Somebody else checks every fault test that was changed after it failed. | It covers all rounds. |
 | [review](reviews/review.md) | Newcomers read the code, and we list what they found and [what was open then](reviews/review.md#what-was-open-then). | The README has the [known issues](reviews/../../docs/known-issues.md). |

@@ -626,6 +626,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2641](bug-2641-lost-disks-deny-a-stored-block.md) | After a revival, validators with lost disks deny a stored block. | fixed |
 | [2642](bug-2642-a-restart-lost-the-links.md) | A restarted gateway gives proofs without their links. | fixed |
 | [2643](bug-2643-a-tip-behind-a-quick-proof.md) | A gateway's tip falls behind a quick proof that it has told of. | fixed |
-| [2644](bug-2644-no-record-of-a-stored-block.md) | After a revival, the proof of a stored block gets "no record". | **open** |
+| [2644](bug-2644-no-record-of-a-stored-block.md) | After a revival, the proof of a stored block gets "no record". | fixed |
+| [2645](bug-2645-a-final-block-with-an-old-timeline.md) | A block with a quick proof is called final beside an older timeline. | fixed |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |

@@ -1,6 +1,6 @@
 # Bug 2645: a block with a quick proof is called final beside an older timeline
 
-**Open.** The act `revivals` shows it at times, by the rule `earned`.
+**Fixed.** Such a status now has no timeline. The act `revivals` shows it at times, by the rule `earned`.
 
 A gateway takes a validator's status of an included block, and raises its stage to `final` if it has the quick proof. It keeps the `timeline`, which then shows no approvals and no end.
 So the answer describes a block that is final without approval, and a later one gives another timeline (P4, P117). The block itself is approved and final.
