@@ -229,6 +229,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [hand-over-scenarios](measurements/hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
 | [hand-over-timings](measurements/hand-over-timings.md) | The final code in turns with earlier commits. `six-hundred` is a fifth faster than on d7b9d78, `wide-area` is no faster, and `steady` is slower than on the baseline. |  |
 | [power-loss](measurements/power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
+| [quick-proofs-on-one-machine](measurements/quick-proofs-on-one-machine.md) | Two shortened drills before and after quick proofs. `mixed` waits about half as long and passed two runs of three. `wide-area --slow-start` gains nothing at p99 and still fails. |  |
 | [slowest-blocks](measurements/slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
 | [the-pace-among-600](measurements/the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
 | [what-the-simulator-flatters](measurements/what-the-simulator-flatters.md) | What the simulator flatters, and the floors of saving and fetching |  |

@@ -6,6 +6,7 @@ This stage fixed the known losses and wrong answers first, and then built the qu
 
 [The manual](../docs/performance.md#on-many-machines) has the figures of 500 machines, and [the journal](decisions/testing/five-hundred-machines-on-version-4.md) every run.
 The brief's load is a quarter faster, and misses its 3.0 s. At 71 blocks a second, machines of two cores still fall behind.
+On [one machine](measurements/quick-proofs-on-one-machine.md), `mixed` takes under half as long. The p99 of `wide-area --slow-start` has not moved, although its median has, and we do not know why.
 
 ## Targets
 
@@ -28,7 +29,7 @@ The brief's load is a quarter faster, and misses its 3.0 s. At 71 blocks a secon
 | [Ethereum](decisions/rules/ethereum-node.md) | **Met** for transfers and ERC-20 transfers, before the new gateway. Swaps take 3.8 to 4.9 s, against 1.5. The store, pool and JSON-RPC are our own. The row of 64 validators and the precompiles were not begun |
 | [The bridge](decisions/reads/proofs-in-solidity.md) | **Built.** 411,000 gas for a quick proof among 600 misses 400,000 |
 | Operators | Only the first step: starved validators, missed changes and keys as Kubernetes mounts them |
-| The long tier | **Not run** as a whole. Nor were the planted bugs or real proxies |
+| The long tier | **Not run** as a whole. Nor were the planted bugs or real proxies. The long cases `every_order`, `crossings`, `exchanges`, `revived`, `revived_late`, `idle_routes` and `slow_for_a_group` have no pass on the new gateway, whose real log no seed plays |
 
 ## Independent checks
 
@@ -40,7 +41,7 @@ Reading also found [a hole in settled states](bugs/bug-2561-a-wiped-intent.md), 
 
 Each is in `reviews/changed-tests-*.md`. [One reading](reviews/changed-tests-third-reading.md) and [another](reviews/review-of-the-glance-and-followers.md) checked them. Four earlier ones are strict again, but **over a dozen of this stage's are milder.**
 Among them are the fenced validators' recovery, the outside check's rate, the chain of 100 ms, `a_queue_is_listed_and_shortened`, and three rules of the judge.
-The simulator's teams were changed after seed 159 failed: they now replace a failed block, as the manual says.
+The simulator's teams were changed after seed 159 failed: they now replace a failed block, as the manual says. That seed's run has changed since, so it may no longer try this.
 The gate was recorded anew, with waits 19% lower and 6 to 8% more messages. A sixth of those messages is untraced.
 The last changes to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe` in the Ethereum client test have had no second reader.
 
@@ -55,6 +56,8 @@ The last changes to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe`
 7. Ethereum: the quick proof for `finalized`, a check that `ethereum.wasm` matches its source, and senders who bid high on transactions that are over budget.
 
 `http/src/server/unparsed.rs` stays. It gives problem documents for broken HTTP, which aaa20719 promises.
+
+`archives::a_lone_proof_in_an_import_…` failed once under load. A race between the filler and the import is suspected, and not shown.
 
 ## Lessons
 
