@@ -264,6 +264,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [outside-results-by-promise](reviews/outside-results-by-promise.md) | The checks' results before the first release, by promise |  |
 | [outside-second-round](reviews/outside-second-round.md) | The outside check gains a form with 40 validators, and passes after the last fixes. One earlier run failed on a stalled disk. |  |
 | [outside-third-round](reviews/outside-third-round.md) | The outside check gains a form that invites false answers. It finds none, but three faults of recovery. It passes after their fixes. |  |
+| [promises-across-features](reviews/promises-across-features.md) | The promises, checked where the features meet |  |
 | [promises-after-the-first-release](reviews/promises-after-the-first-release.md) | The promises, checked from outside after the first release |  |
 | [promises-at-the-hand-over](reviews/promises-at-the-hand-over.md) | The promises, checked from outside at the hand-over |  |
 | [promises-before-the-first-release](reviews/promises-before-the-first-release.md) | The promises, checked from outside before the first release |  |

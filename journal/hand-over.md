@@ -5,7 +5,7 @@ This stage fixed the known losses and wrong answers first, and then built the qu
 ## The main job
 
 [The manual](../docs/performance.md#on-many-machines) has the figures of 500 machines, and [the journal](decisions/testing/five-hundred-machines-on-version-4.md) every run.
-The brief's load is a quarter faster, and misses its 3.0 s. At 71 blocks a second, machines of two cores still fall behind.
+The brief's load gains 0.6 s against version 3 on the same machines, and misses its 3.0 s. Under attack nothing is gained. At 71 blocks a second, machines of two cores still fall behind.
 On [one machine](measurements/quick-proofs-on-one-machine.md), `mixed` takes under half as long. The p99 of `wide-area --slow-start` has not moved, although its median has, and we do not know why.
 
 ## Targets
@@ -33,7 +33,7 @@ On [one machine](measurements/quick-proofs-on-one-machine.md), `mixed` takes und
 
 ## Independent checks
 
-One model that wrote no product code recorded requests under faults, across the features. It found six wrong answers, bugs 2640 to 2645. All are fixed, the last three after its build was made.
+One model that wrote no product code [recorded requests under faults](reviews/promises-across-features.md), across the features. It found six wrong answers, bugs 2640 to 2645. All are fixed, the last three after its build was made.
 Others attacked [quick proofs and lending](reviews/review-of-quick-proofs-and-lending.md), [the glance](reviews/review-of-the-glance-and-followers.md) and [revivals](reviews/review-of-revivals-and-room.md), the last only by reading.
 Reading also found [a hole in settled states](bugs/bug-2561-a-wiped-intent.md), whose test checks the cure's condition and does not play the attack. Nobody has attacked the fixes of 2500 and 2643 to 2645.
 
@@ -43,11 +43,12 @@ Each is in `reviews/changed-tests-*.md`. [One reading](reviews/changed-tests-thi
 Among them are the fenced validators' recovery, the outside check's rate, the chain of 100 ms, `a_queue_is_listed_and_shortened`, and three rules of the judge.
 The simulator's teams were changed after seed 159 failed: they now replace a failed block, as the manual says. That seed's run has changed since, so it may no longer try this.
 The gate was recorded anew, with waits 19% lower and 6 to 8% more messages. A sixth of those messages is untraced.
-The last changes to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe` in the Ethereum client test have had no second reader.
+Six cases that demand a quick proof now play on quieter cores, as the tier `calm`. Three had failed beside a build, and starved validators give none. `a_queue_is_listed_and_shortened` now waits for a ruling before it kills.
+Those changes, and the last ones to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe` in the Ethereum client test have had no second reader.
 
 ## What to do next
 
-1. Repeat the independent record on this code, make the milder tests strict again, and run the long tier.
+1. Repeat the independent record on this code, make the milder tests strict again, and run the long tier. **Begin with `small_attacks` and `trial_changes`:** on four overloaded cores all five failed, three of them beyond 60 s, and they have had no quiet run.
 2. The relay chain under load. On real machines the step from inclusion to the draw is the longest, and settled states did not shorten it as it is measured. Kernel time for messages exceeds our own. At 71 blocks a second, relay blocks come over a second apart.
 3. Seats, which hide that step behind the upload. Decide their format in the next stage.
 4. A lying leader can show accusations in a view that is then skipped, and so cancel quick proofs unpunished. Voters should pass those on.

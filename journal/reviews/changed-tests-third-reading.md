@@ -41,3 +41,10 @@ A model that wrote none of the product read each list beside the diff from 8558b
 
 Not reached: the gateway's deleted unit tests against the core's, and the simulator's checker.
 The reader wrote [the judge's own changes](changed-tests-judge.md), which so have had no second reader.
+
+## After the features had closed
+
+| test | verdict | why |
+|---|---|---|
+| `a_block_that_a_gateway_calls_refused_does_not_become_final` | **Milder** | Its read of the frozen network may now get 503, which has no stage, and that half then checks nothing. Waiting for the ruling before the freeze would keep the old demand |
+| `the_same_bundle_after_a_dropped_parents_rival_is_no_twin` | As strict | It demands `lost_to`, where it demanded `dropped` |

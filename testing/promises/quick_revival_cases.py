@@ -44,7 +44,7 @@ def goes_on(net: Net, team: Team) -> bool:
     return bool(team.final[0][1] == team.taken[1] and not team.broken and is_sound(net))
 
 
-@case("landing")
+@case("calm")
 def revived_before_a_ruling(net: Net) -> bool:
     """Three of seven are wiped, and nobody hands the proof in."""
     team = stop_at_a_quick_proof(net)
@@ -54,7 +54,7 @@ def revived_before_a_ruling(net: Net) -> bool:
     return goes_on(net, team)
 
 
-@case("landing")
+@case("calm")
 def revived_by_a_quick_proof(net: Net) -> bool:
     """Every lock is lost, so only the client knows that the block is final."""
     team = stop_at_a_quick_proof(net)
