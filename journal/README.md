@@ -197,7 +197,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 |---|---|---|
 | [audit](decisions/testing/audit.md) | A drill believes only signatures, bytes and exit statuses. |  |
 | [emulated-links](decisions/testing/emulated-links.md) | A drill puts each TCP stream behind a link of its own making, which needs no privileges. |  |
-| [five-hundred-machines-on-version-4](decisions/testing/five-hundred-machines-on-version-4.md) | Version 4 on 500 virtual machines, 100 ms apart: the question, written before the runs. |  |
+| [five-hundred-machines-on-version-4](decisions/testing/five-hundred-machines-on-version-4.md) | On 500 virtual machines the reference p99 fell from 4.6 to 4.0 s, and every host exits. All three targets are missed, and the target load still overloads machines of 2 cores. |  |
 | [gate](decisions/testing/gate.md) | CI fails a change that makes the simulated wait or work worse, and simulated links have TCP's slow start. |  |
 | [honest-drills](decisions/testing/honest-drills.md) | Drills score each class, under a stated genesis, through gateways and with fixed work |  |
 | [mechanisms](decisions/testing/mechanisms.md) | Each hint, defence and retry has a test that fails without it, and three speed-ups that gained nothing are deleted. |  |

@@ -5,7 +5,7 @@ This stage fixed the known losses and wrong answers first, and then built the qu
 ## The main job
 
 [The manual](../docs/performance.md#on-many-machines) has the figures of 500 machines, and [the journal](decisions/testing/five-hundred-machines-on-version-4.md) every run.
-The brief's load gains 0.6 s against version 3 on the same machines, and misses its 3.0 s. Under attack nothing is gained. At 71 blocks a second, machines of two cores still fall behind.
+The brief's load gains 0.6 s against version 3 on the same machines, and misses its 3.0 s. Under attack no gain is shown. At 71 blocks a second, machines of two cores still fall behind, and at half of that they keep up. With 0.5% of packets lost the wait was 5.7 s and still rising, for a cause that is not known.
 On [one machine](measurements/quick-proofs-on-one-machine.md), `mixed` takes under half as long. The p99 of `wide-area --slow-start` has not moved, although its median has, and we do not know why.
 
 ## Targets
@@ -43,7 +43,7 @@ Each is in `reviews/changed-tests-*.md`. [One reading](reviews/changed-tests-thi
 Among them are the fenced validators' recovery, the outside check's rate, the chain of 100 ms, `a_queue_is_listed_and_shortened`, and three rules of the judge.
 The simulator's teams were changed after seed 159 failed: they now replace a failed block, as the manual says. That seed's run has changed since, so it may no longer try this.
 The gate was recorded anew, with waits 19% lower and 6 to 8% more messages. A sixth of those messages is untraced.
-Six cases that demand a quick proof now play on quieter cores, as the tier `calm`. Three had failed beside a build, and starved validators give none. `a_queue_is_listed_and_shortened` now waits for a ruling before it kills.
+Six cases that demand a quick proof now play on quieter cores, as the tier `calm`. Three had failed beside a build. Two of those paused their gateway before it had handed the block in, as their records suggest, and now wait for that. `posts_end_with_a_quick_proof` got only rulings. Starved validators give no quick proofs, but one try to show that cause failed, so it is unproven. `a_queue_is_listed_and_shortened` now waits for a ruling before it kills.
 Those changes, and the last ones to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe` in the Ethereum client test have had no second reader.
 
 ## What to do next
@@ -62,5 +62,5 @@ Those changes, and the last ones to `twins.rs`, `archives.rs` and the wait for `
 
 ## Lessons
 
-- Linux shares the cores equally between login sessions, so idle priority does not make a build yield to another session's test. Write the nice value to `/proc/self/autogroup`.
+- Linux can share the cores equally between terminals, so idle priority does not make a build yield to a test in another. Write the nice value to `/proc/self/autogroup`.
 - The gateway's switch landed before the command's own tests had run on it, and a dozen failed. Two were real wrong answers. A whole landing check at half time left just enough to mend them.
