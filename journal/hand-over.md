@@ -44,6 +44,7 @@ Among them are the fenced validators' recovery, the outside check's rate, the ch
 The simulator's teams were changed after seed 159 failed: they now replace a failed block, as the manual says. That seed's run has changed since, so it may no longer try this.
 The gate was recorded anew, with waits 19% lower and 6 to 8% more messages. A sixth of those messages is untraced.
 Six cases that demand a quick proof now play on quieter cores, as the tier `calm`. Three had failed beside a build. Two of those paused their gateway before it had handed the block in, as their records suggest, and now wait for that. `posts_end_with_a_quick_proof` got only rulings. Starved validators give no quick proofs, but one try to show that cause failed, so it is unproven. `a_queue_is_listed_and_shortened` now waits for a ruling before it kills.
+The tutorial and the archive tests' `pay` failed by chance, since another server's final tip trails a quick proof. Both now wait for the ruling. The product is unchanged, so programs of aaa20719 can meet this too: a read of a chain should wait as a read of a proof does.
 Those changes, and the last ones to `twins.rs`, `archives.rs` and the wait for `eth_unsubscribe` in the Ethereum client test have had no second reader.
 
 ## What to do next

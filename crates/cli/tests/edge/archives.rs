@@ -70,10 +70,13 @@ impl Team {
         running
     }
 
-    /// Pays Bob 10, and gives the block's id.
+    /// Pays Bob 10, and gives the block's id once other gateways can know that it is final.
     fn pay(&self, gateway: SocketAddr) -> String {
         let line = format!("transfer --from alice --to bob --amount 10 --gateway http://{gateway}");
-        self.payments(&line).unwrap().rsplit(' ').next().unwrap().into()
+        let id: String = self.payments(&line).unwrap().rsplit(' ').next().unwrap().into();
+        let (validator, path) = (self.network.configs[0].api, format!("blocks/{id}/proof"));
+        eventually("it has its ruling", || (ask(validator, &path).0 == 200).then_some(()));
+        id
     }
 
     /// Bob's balance, as a new follower rebuilds it.
