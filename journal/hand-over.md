@@ -2,6 +2,16 @@
 
 This stage fixed the known losses and wrong answers first, and then built the quick proof, lending, the new gateway and the Ethereum chain. [The known issues](../docs/known-issues.md) list what is open.
 
+## The landing check has not passed whole
+
+Its last run failed four things that had passed in the run before. **Mend these first.**
+
+| what failed | state |
+|---|---|
+| The tutorial, and `a_follower_rebuilds_the_state_…` | Another server's final tip trails a quick proof. Both now wait for the ruling, and passed three and two reruns |
+| The case `line_on_a_full_disk` | **Open.** On the full disk `/readyz` gave 503 for the disk, and never named the lost block. Whether a write is waiting at the start probably decides that |
+| `outside` | **Open.** No promise broke, but its record lacked a final block after the invalid one, so it tested too little. The cause is unknown |
+
 ## The main job
 
 [The manual](../docs/performance.md#on-many-machines) has the figures of 500 machines, and [the journal](decisions/testing/five-hundred-machines-on-version-4.md) every run.
