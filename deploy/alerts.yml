@@ -55,7 +55,79 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }}: Its epoch has closed, and its seat in the next one is empty. Run `lattice change join`."
+          summary: "{{ $labels.instance }}: Its epoch has closed, and its seat in the next one is empty. Use `lattice run`."
+
+      - alert: LatticeSeatUntaken
+        expr: lattice_service_seat_untaken == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its key has a seat in the live epoch, and it runs no validator there. /readyz says why."
+
+      - alert: LatticeClosedEpochLacksData
+        expr: lattice_service_closed_chunks_missing > 0
+        for: 3h
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: It lacks chunks of a closed epoch. Replace no other disk, and see /v1/service."
+
+      - alert: LatticeUnseated
+        expr: lattice_service_seated == 0 and max_over_time(lattice_service_seated[1h]) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its key has lost its seat. Unless you have left, see `lattice roll` and /v1/offences."
+
+      - alert: LatticeTrouble
+        expr: lattice_service_troubles > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: A validator is down, or a step of a turn keeps failing. /v1/service says which."
+
+      - alert: LatticeRestarts
+        expr: increase(lattice_service_restarts_total[15m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Its validators keep failing. See the log."
+
+      - alert: LatticeAdmission
+        expr: lattice_service_admissions > lattice_service_admissions offset 1h or lattice_service_dismissals > lattice_service_dismissals offset 1h
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: The registrar has admitted or dismissed a validator. See `lattice roll`, and if you doubt it, run `lattice hold` within a day."
+
+      - alert: LatticeUpgradeNeeded
+        expr: lattice_service_upgrade_needed == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: Over a third accept a later version. Install it, restart, and run `lattice accept`."
+
+      - alert: LatticeNewTerms
+        expr: lattice_service_terms_unaccepted == 1
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Over a third accept other terms. See `lattice roll`."
+
+      - alert: LatticeTurnStuck
+        expr: lattice_service_turn_seconds > 7200 or increase(lattice_service_lapses_total[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: A turn does not end. See `lattice roll` and `lattice change status`."
+
+      - alert: LatticeTurnsHeld
+        expr: lattice_service_turns_held == 1
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Over a third hold turns up. See `lattice roll`."
+
+      - alert: LatticeSharePublic
+        expr: lattice_service_share_public == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: It missed the last turn, so its share of the randomness is public until the next. Check that it was running."
 
       - alert: LatticeLogStalled
         expr: lattice_lag_seconds > 30
@@ -134,6 +206,13 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }}: A relay block's state or rulings root differs from its own. A leader lies, or releases differ."
+
+      - alert: LatticeShortage
+        expr: lattice_shortage == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }}: Most validators are slower than the genesis states, so all chains take turns."
 
       - alert: LatticeLogOverloaded
         expr: rate(lattice_log_dropped_total[5m]) > 1

@@ -58,13 +58,17 @@ async function goesOn(net) {
 test("nothing final is lost when the node or its gateway is killed, and a new node catches up", async (t) => {
   const net = await Devnet.start(t);
   const stopAndCheck = load(net);
+  let longest = 0;
   for (let kill = 0; kill < KILLS; kill++) {
     await sleep((kill * 137) % 500);
+    const start = Date.now();
     await net.kill(net.node);
     await net.startNode();
     // Every third kill comes before the node has got anywhere.
     if (kill % 3 !== 1) await goesOn(net);
+    longest = Math.max(longest, Date.now() - start);
   }
+  t.diagnostic(`after ${KILLS} kills, it was back within ${longest} ms`);
   for (const wiped of [false, true]) {
     await net.kill(net.gateway);
     if (wiped) fs.rmSync(`${net.dir}/gateway`, { recursive: true });
@@ -170,6 +174,11 @@ test("a producer that forges the state is caught, and its lying backers are disa
   const chain = `${net.gateway.url}/v1/chains/${net.chain}`;
   await net.finalReceipt(await net.send(0, {}));
 
+  // A forger asks only its allies. An honest gateway drops a block as soon as an honest backer has refused it.
+  const liars = (await (await fetch(chain)).json()).backers.slice(0, 2).sort();
+  let isForging = true;
+  await net.steerGateway((number) => !isForging || liars.includes(number));
+
   // The node's next block is held back, to be forged.
   let held;
   await net.kill(net.node);
@@ -190,7 +199,6 @@ test("a producer that forges the state is caught, and its lying backers are disa
   const header = bundle.subarray(start, start + 3 + bundle.readUInt16BE(start + 1));
   header.set(viem.toBytes(parent.stateRoot), header.indexOf(viem.toBytes(viem.fromRlp(header)[3])));
 
-  const liars = (await (await fetch(chain)).json()).backers.slice(0, 2).sort();
   for (const liar of liars) {
     const [validator, orders, clock] = [net.relay.validators[liar], `${net.dir}/orders-${liar}.json`, `${net.dir}/clock-${liar}`];
     fs.writeFileSync(clock, "0");
@@ -206,6 +214,7 @@ test("a producer that forges the state is caught, and its lying backers are disa
   await until("the verdict", async () => (await ask(`blocks/${posted.id}`)).stage === "invalid");
   await until("the liars' end", async () => `${(await ask("status")).disabled.sort()}` === `${liars}`);
 
+  isForging = false;
   await net.kill(net.node);
   await net.startNode();
   const receipt = await net.finalReceipt(viem.keccak256(payment));

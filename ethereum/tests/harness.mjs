@@ -6,6 +6,7 @@ import fs from "node:fs";
 import http from "node:http";
 import { createRequire } from "node:module";
 import os from "node:os";
+import { pipeline } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import solc from "solc";
 import * as viem from "viem";
@@ -111,8 +112,8 @@ export class Devnet {
     await until("the node's start", () => this.ask("eth_chainId"));
   }
 
-  async startGateway() {
-    this.gateway.pid = this.spawn("gateway", this.gateway.command).pid;
+  async startGateway(options = {}) {
+    this.gateway.pid = this.spawn("gateway", withOptions(this.gateway.command, options)).pid;
     await until("the gateway's start", async () => (await fetch(`${this.gateway.url}/readyz`)).ok);
   }
 
@@ -140,6 +141,31 @@ export class Devnet {
         response.destroy();
       }
     });
+    return this.#listen(server);
+  }
+
+  /** Starts the gateway again. It can then hand a block only to the validators that `may(number)` allows, at the time. */
+  async steerGateway(may) {
+    const genesis = JSON.parse(fs.readFileSync(this.genesis));
+    for (const [number, validator] of genesis.validators.entries()) {
+      const { api } = validator;
+      const server = http.createServer((request, response) => {
+        const { url, method, headers } = request;
+        if (url.startsWith("/v1/hand-in") && !may(number)) return response.destroy();
+        const passed = http.request(api + url, { method, headers, agent: false }, (answer) => {
+          pipeline(answer, response.writeHead(answer.statusCode, answer.headers), () => {});
+        });
+        request.pipe(passed.on("error", () => response.destroy()));
+        response.on("close", () => passed.destroy());
+      });
+      if (!may(number)) validator.api = await this.#listen(server);
+    }
+    fs.writeFileSync(`${this.dir}/steered.json`, JSON.stringify(genesis));
+    await this.kill(this.gateway);
+    await this.startGateway({ "--genesis": `${this.dir}/steered.json` });
+  }
+
+  async #listen(server) {
     this.#servers.push(server);
     await once(server.listen(0, "127.0.0.1"), "listening");
     return `http://127.0.0.1:${server.address().port}`;

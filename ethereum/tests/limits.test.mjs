@@ -1,20 +1,14 @@
 // Bad requests get errors, and no transaction stops the chain.
 import assert from "node:assert/strict";
-import { generateKeyPairSync, hash as digest, sign } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
 import * as viem from "viem";
 import { compile, Devnet, until } from "./harness.mjs";
+import { p256, workloads } from "./workloads.mjs";
 
 const { Heavy } = compile();
 const MOST_GAS = 1n << 24n;
 const word = (number) => viem.toHex(number, { size: 32 });
-
-function p256() {
-  const { privateKey, publicKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
-  const signature = sign("sha256", Buffer.from("x"), { key: privateKey, dsaEncoding: "ieee-p1363" });
-  return viem.toHex(Buffer.concat([digest("sha256", "x", "buffer"), signature, publicKey.export({ type: "spki", format: "der" }).subarray(-64)]));
-}
 
 test("bad requests", async (t) => {
   const net = await Devnet.start(t);
@@ -114,7 +108,8 @@ test("costly transactions", async (t) => {
     await assert.rejects(net.send(sender, {}), /wait a minute/);
   }
 
-  await t.test("one that would take seconds is dropped", () => isDropped(1, call("burn", viem.pad("0x0100", { size: 20 }), p256())));
+  const cube = viem.concat([word(1024), word(1), word(1024), `0x${"a7".repeat(1024)}03${"ff".repeat(1024)}`]);
+  await t.test("one that would take over half of a block's time is dropped", () => isDropped(1, call("burn", viem.pad("0x05", { size: 20 }), cube)));
 
   await t.test("one whose witness would fill the bundle is dropped", async () => {
     const first = await nonce(0);
@@ -129,8 +124,15 @@ test("costly transactions", async (t) => {
     const modexp = viem.concat([word(32), word(32), word(32), word(3), word(viem.maxUint256), word(viem.maxUint256 - 188n)]);
     const precompile = (number, input) => call("burn", viem.toHex(number, { size: 20 }), input);
     const all = [call("mulmods"), call("nest", 30_000), call("shout"), call("remember", 3), precompile(5, modexp), precompile(9, viem.concat([viem.toHex(100_000, { size: 4 }), viem.toHex(1, { size: 209 })])),
-      { ...precompile(7, viem.concat([word(1), word(2), word(viem.maxUint256)])), gas: 8_000_000n }, { ...precompile(0x100, p256()), gas: 2_000_000n }, { ...precompile(0x10, viem.toHex(5, { size: 64 })), gas: 4_000_000n }];
+      precompile(7, viem.concat([word(1), word(2), word(viem.maxUint256)])), precompile(0x100, p256()), precompile(0x10, viem.toHex(5, { size: 64 }))];
     const hashes = await Promise.all([...all, ...all].map((fields, nonce) => net.send(4, { ...fields, nonce, maxFeePerGas: 10n ** 12n })));
+    for (const hash of hashes) assert.equal((await net.finalReceipt(hash)).status, "0x1");
+    assert.doesNotMatch(net.log("node"), /in place of this/);
+  });
+
+  await t.test("the node and the validators agree on every precompile", async () => {
+    const all = await workloads(net);
+    const hashes = await Promise.all(all.map(([, data], nonce) => net.send(5, { to: undefined, data, nonce, gas: 1_800_000n, maxFeePerGas: 10n ** 12n })));
     for (const hash of hashes) assert.equal((await net.finalReceipt(hash)).status, "0x1");
     assert.doesNotMatch(net.log("node"), /in place of this/);
   });

@@ -15,7 +15,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [7](bug-07-payments-producer.md) | The payments producer could lose its chain's state for good. | fixed |
 | [8](bug-08-gateway-disk.md) | A gateway could lose a block that got 200, and hung on a full disk. | fixed |
 | [9](bug-09-listing.md) | An inventory skipped a chunk that pruning copied forward meanwhile. | fixed |
-| [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | **fixed in part** |
+| [9](bug-09-repairs-count.md) | Repair's "done" and its count could be false. | fixed |
 | [10](bug-10-a-day-past-the-ruling.md) | A chunk was not kept for 24 hours past its ruling. | fixed |
 | [11](bug-11-record-of-votes.md) | Damage to the last write of both files made a validator sign two blocks in one view. | **fixed in part** |
 | [12](bug-12-old-disks.md) | A validator on an old disk could contradict its own vote. | **fixed in part** |
@@ -94,7 +94,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [87](bug-87-slow-choices.md) | A stranger who writes a choice slowly splits the ceremony. | fixed |
 | [88](bug-88-repair-waits-for-bad-encoding.md) | Repair waits a day for a badly encoded block. | fixed |
 | [89](bug-89-rate-without-room.md) | Idle chains could hold a chain below the rate that it was granted. | fixed |
-| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | **fixed in part** |
+| [90](bug-90-doubt-for-a-day.md) | One silent liar can keep repair in doubt for a day. | fixed |
 | [91](bug-91-stale-chunks-hid-a-bundle.md) | A saved block was served by nobody once all had lost their archives. | fixed |
 | [92](bug-92-a-returning-holder-misled-its-peers.md) | While a holder caught up, its peers called an invalid block "received". | fixed |
 | [93](bug-93-ambiguous-genesis-hash.md) | Two genesis files could have one hash. | fixed |
@@ -225,7 +225,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [355](bug-355-old-blocks-after-a-jump.md) | After a jump of the clocks, a carried-over network stops serving old blocks. | fixed |
 | [356](bug-356-six-hundred-is-slower.md) | The drill `six-hundred` has become several times slower. | fixed |
 | [357](bug-357-unsealing-twice.md) | `change unseal` failed if it had been killed with its work done. | fixed |
-| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | fixed |
+| [358](bug-358-hoards-on-small-machines.md) | On too small machines, hostile chains keep honest ones waiting for minutes. | **open** |
 | [359](bug-359-an-unmeasured-chain-again.md) | A backer again kept out a cheap chain that it had not measured. | fixed |
 | [360](bug-360-long-blocks-on-slow-machines.md) | On far slower machines, the chains with the longest blocks get least. | **open** |
 | [361](bug-361-a-slow-relay-chain.md) | Credits came back before a slow relay chain could show what they let in. | fixed |
@@ -359,7 +359,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1281](bug-1281-a-discounted-time.md) | `chain check` gave a discounted time as the true one. | fixed |
 | [1300](bug-1300-unreachable-successor.md) | A change completed although clients could not reach the new validators. | fixed |
 | [1301](bug-1301-a-seal-drops-a-queue.md) | A seal dropped the queue of a gateway that still ran. | fixed |
-| [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | **fixed in part** |
+| [1320](bug-1320-lax-backers.md) | Backers that ignore the pace break the 60 s. | fixed |
 | [1321](bug-1321-too-little-link.md) | With a third of the link that the load needs, accepted blocks wait over 60 s. | **fixed in part** |
 | [1340](bug-1340-proofs-that-were-left-behind.md) | The carried genesis took the old network's later blocks, and nobody heard of a rival link. | fixed |
 | [1341](bug-1341-retired-keys.md) | Retired keys can prove a block that never was. | **fixed in part** |
@@ -423,7 +423,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [1590](bug-1590-ready-without-mailboxes.md) | `/readyz` passed without the idle chains' mailboxes. | fixed |
 | [1591](bug-1591-refusals-held-connections.md) | Refused reads held every connection of their address. | fixed |
 | [1600](bug-1600-a-trial-holds-up-a-change.md) | A trial holds up a change of validators. | **fixed in part** |
-| [1601](bug-1601-a-valid-block-lapses.md) | A valid block that overruns its time loses its place. | **open** |
+| [1601](bug-1601-a-valid-block-lapses.md) | A valid block that overruns its time loses its place. | **fixed in part** |
 | [1602](bug-1602-padded-votes.md) | A liar that pads its votes escapes punishment. | **fixed in part** |
 | [1620](bug-1620-a-damaged-queued-block.md) | One damaged queued block kept a gateway from starting. | fixed |
 | [1621](bug-1621-letters-in-the-archive.md) | An untaken message was lost although the sender's archive had it. | fixed |
@@ -630,3 +630,33 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2645](bug-2645-a-final-block-with-an-old-timeline.md) | A block with a quick proof is called final beside an older timeline. | fixed |
 | [2680](bug-2680-descendants-of-a-lost-block.md) | The grandchild of a lost block did not end on an idle chain. | fixed |
 | [2681](bug-2681-junk-as-a-sign-of-life.md) | Junk on a dead connection ended a restarted validator. | fixed |
+| [2800](bug-2800-a-full-disk-hid-a-lost-block.md) | A full disk hid a lost block from `/readyz`. | fixed |
+| [2801](bug-2801-an-ack-for-each-pair.md) | Founders who came one by one wrote a file for each pair. | fixed |
+| [2820](bug-2820-given-up-beside-an-import.md) | An archive gave a block up beside the import that proved it. | fixed |
+| [2821](bug-2821-a-busy-backers-time.md) | A gateway ignored how long a busy backer asked to be left alone. | fixed |
+| [2840](bug-2840-two-hiccups-stop-quick-proofs.md) | Two hiccups of 50 ms stop an idle validator's quick votes for 10 s. | fixed |
+| [2841](bug-2841-final-beside-a-pending-timeline.md) | The library calls a block final beside a timeline without approvals. | fixed |
+| [2842](bug-2842-a-turn-that-does-not-fit.md) | One wish to leave stopped all turns of a full network. | fixed |
+| [2843](bug-2843-a-dismissal-ripens-unanswered.md) | A dismissal ripened while nobody could answer it. | fixed |
+| [2844](bug-2844-an-outbox-behind-a-quick-proof.md) | An outbox misses a block that its gateway has just called final. | fixed |
+| [2845](bug-2845-closed-epochs-on-a-new-disk.md) | Replacing disks by the guide could lose a closed epoch's bundles. | fixed |
+| [2846](bug-2846-a-quick-proof-without-its-closing.md) | A client's quick proof can lack its epoch's closing. | fixed |
+| [2847](bug-2847-a-revival-made-the-service-delete-an-epoch.md) | After a revival, the service deleted an epoch that still had to serve. | fixed |
+| [2848](bug-2848-a-lost-home-after-a-revival.md) | After a turn and a revival, a restored home did not find the network. | fixed |
+| [2849](bug-2849-a-closed-epoch-after-a-revival.md) | After a revival, a closed epoch could stop serving, and kept `chunks_missing` above 0. | fixed |
+| [2870](bug-2870-a-whole-archive-gave-410.md) | A gateway whose archive was whole gave a follower 410. | fixed |
+| [2871](bug-2871-terms-behind-a-newer-tip.md) | A chain's terms could begin at its final block. | fixed |
+| [2872](bug-2872-no-backers-from-one-draw.md) | A read could name no backers while a third of the validators answered. | fixed |
+| [2873](bug-2873-a-lock-that-a-child-still-held.md) | A gateway refused its own folder while a lock was about to end. | fixed |
+| [2900](bug-2900-hosts-read-the-relay-chain-slowly.md) | Some hosts of a drill ended 20 to 40 s after the others. | fixed |
+| [2901](bug-2901-fast-chains-fall-behind-on-full-machines.md) | On full machines, chains with four blocks a second fall behind. | **open** |
+| [2940](bug-2940-a-flood-began-a-shortage.md) | A flood of false disputes began a shortage on machines that had room. | fixed |
+| [2960](bug-2960-a-revival-that-never-agrees.md) | Revivers could refuse every choice, even their own. | fixed |
+| [2980](bug-2980-a-refused-post-was-offered-again.md) | After a power cut, a gateway offered a block whose post it had called lost. | fixed |
+| [2981](bug-2981-a-pairing-held-too-much-memory.md) | One pairing held more memory than a run had reserved. | fixed |
+| [2982](bug-2982-a-page-held-up-the-archive.md) | One page of history with bundles could hold up every read of an archive. | fixed |
+| [2983](bug-2983-the-ethereum-module-is-not-reproducible.md) | The Ethereum module is rebuilt differently in another folder. | **open** |
+| [3000](bug-3000-an-inbox-waits-for-a-strangers-trial.md) | After a change of validators, an inbox waited for another chain's trial. | fixed |
+| [3030](bug-3030-a-doomed-block-keeps-its-place.md) | After a change and a revival, a block that validators refuse keeps its place. | fixed |
+| [3031](bug-3031-a-queue-behind-a-twin.md) | A failover can drop queued blocks of a chain with messages. | **open** |
+| [3032](bug-3032-a-lost-bundle-gets-410.md) | A bundle that a revival has lost gets 410 within its day. | **open** |

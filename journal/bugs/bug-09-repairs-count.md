@@ -1,7 +1,7 @@
 # Bug 9: repair's "done" and its count could be false
 
-**Fixed in part.** "Done" and the count are true, and the guide gives the true time. [Peers now help](../decisions/storage/peers-rebuild.md). Without them, at full load it still restores only
-the newest 28% before the rest expire. The one run that was four times slower has not been explained or repeated.
+**Fixed.** "Done" and the count are true, [peers help](../decisions/storage/peers-rebuild.md), and a new disk has half of its stated link in a network of any size.
+What expires before it is restored [was no longer owed](#why-expiry-loses-nothing). One early run that was four times slower has not been explained or repeated.
 
 **How it showed.** In unit tests of `recovery/repair.rs`:
 
@@ -17,7 +17,6 @@ length less the chunks that are here. That figure is only shown, and decides not
 **The tests.** `an_inventory_that_was_not_read_to_its_end_proves_nothing`, `blocks_that_are_still_being_restored_count_as_missing` and
 `at_full_load_the_status_shows_how_much_is_missing`, which all failed before, and `the_reading_of_a_very_long_inventory_goes_on_to_its_end`.
 The third now has its peers send their lengths, one of them falsely, and allows an error of ten blocks where it allowed one half.
-`repair_keeps_up_with_the_full_load` is expected to fail, and shows what is left.
 
 **The cost.** Eight more bytes in each page. Liars whose lists outlast the honest ones can raise the count for the half minute that "done" waits for them.
 
@@ -40,5 +39,16 @@ A bundle's price was 10 ms plus its bytes, which allowed 100 a second where 150 
 
 **The cost.** With the chains at their limit, a new disk's own link is full.
 
-**What is left.** Repair goes newest first, since that ends soonest. At the pace of the load it meets expiry halfway, after half a day. Oldest first would restore all, each just before it expires, and take twice as long.
-Nothing is lost by that: `chunks_missing` and `/readyz` wait until the rest has expired.
+## Where peers could help and do not
+
+A large network kept the 20 MB/s, because its helpers are far faster together. But they pause under overload, and each asker has a ration. The asker was then alone, at a third of the brief's load.
+It now has half of its link there too, which removed a case. It still leaves the work to helpers for as long as they are faster, and to checks seven eighths of its window.
+`repair_keeps_up_with_the_full_load` got under 2,400 of its 6,000 blocks before, and passes with the target's 1 Gbit/s. On 500 Mbit/s no repair can keep up alone: that load is 420 Mbit/s of bundles.
+
+## Why expiry loses nothing
+
+A block is owed for a day, and the floor passes it 40 minutes later. Until `chunks_missing` is 0 the new disk counts among the faulty third, so the other holders keep the promise.
+A chunk that expires before its turn belongs to a block whose day is over. No pace of repair changes what a client can read.
+
+The pace only sets how soon the next disk may go. With a load of L and a repair of R bytes a second, that is a day × L / (L + R): under a day at any pace, and half a day if they are equal.
+No order ends sooner than newest first, since any other spends time on chunks that expiry would have taken for nothing.

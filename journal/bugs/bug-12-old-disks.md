@@ -102,3 +102,10 @@ in again until the engine has it, and does the same for the archive's finalizati
 - The checker also excused a vote to finalize that was sent *after* the rollback, which the old one did not. It no longer does.
 
 **Who found it.** The review of commit 5a09828.
+
+## Two more ideas, neither built
+
+- **Notice a restored file by its inode and birth time, and fence.** That would catch `cp` and `tar`, but no snapshot of a volume. And those numbers change at a remount on some file systems, so one blackout could fence everybody and stop the network for good.
+- **Wait some seconds for a quorum that does not count the validator itself.** The attack already needs the two honest thirds to be cut off from each other, and lasts as long as that cut. So this would only slow every restart in an outage.
+
+Among 600, two quorums share 202 validators, so 199 liars and two old disks together still contradict nothing that is final.

@@ -16,7 +16,7 @@ This also covers a final block that the third and one who gave the tip had not s
 
 **In doubt, it waits.** Take four validators. A holds a chunk, B lacks it, C says that it lacks it, and D is silent. Either C lies and D is slow, and A, C and D saved the block.
 Or D lies, and only A ever had it. The gateway sees the same in both cases. At first it went on after 30 s. But a fault may cost time and never a right answer, so now it waits
-until the block is rebuilt, denied or posted again. Its 503 names the block. [An operator](../../docs/operating.md#a-gateway-that-waits) can take the risk for one number, with `--force-block`.
+until the block is rebuilt, denied or posted again. Its 503 names the block. [An operator](../../docs/running-a-gateway.md#a-gateway-that-waits) can take the risk for one number, with `--force-block`.
 
 **A list must leave out no saved block.** Three roads to that were closed last.
 

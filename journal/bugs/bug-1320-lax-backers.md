@@ -1,6 +1,6 @@
 # Bug 1320: Backers that ignore the pace break the 60 s
 
-**Fixed in part.** No answer is wrong. The review of the 60 s at 17f47d9e found it. The behaviour `ignore-pace` now plays it.
+**Fixed.** [The shortage rule](../decisions/capacity/shortage.md) has replaced the pace and the questions for room, and no backer's word counts in it. What follows is the earlier work. No answer was wrong. The review of the 60 s at 17f47d9e found it. The behaviour `ignore-pace` now plays it.
 
 **The cause.** Only backers apply the pace, and a refused producer asks others. That does two kinds of harm.
 

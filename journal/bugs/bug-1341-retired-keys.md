@@ -24,3 +24,20 @@ Only keys that no longer exist help, or a verifier that asks the running network
 
 The same holds for a carried-over network's own genesis. Its programs are those of the first release, and to them fuel that comes back after the signing is a carry-over that was called off.
 No order of that release is beyond its registrar's recall, and stopping the old validators would lose their bundles.
+
+## A gateway's reads
+
+A gateway checked an earlier epoch's proof only against the tip with which the chain had arrived. So its status, its history and its archive took a forged sibling of any older block, from an old URL, a liar or a follower's source.
+Seven such reads in `retired_validators_fork` gave the forgery. `client/src/ancestry.rs` now has the present epoch bear each ruling out.
+
+| the ruling | what it takes |
+|---|---|
+| One of the chain's last 1,024 blocks | Its id must lead to the arrival tip. Each header is read once |
+| Any other | A third and one of the present epoch must have given such a ruling within the last minute. They do so only while that epoch serves |
+| One from a follower's source | Its child must name it, however old it is |
+
+Following the ids without a limit would close the rest. But a day of a chain of 100 ms has 864,000 headers, and each new reader would get 503 until it had them all.
+Validators only pass old proofs on, and do not check them so, or each would read every chain's headers.
+
+**What is left is outside the fault model.** For the two days in which an epoch serves, its validators have the only copies of its bundles, so at most a third of them may be faulty then.
+A verifier that is given an old genesis is told to trust those keys.

@@ -21,4 +21,4 @@ A gateway kept the last 512 proofs whatever their size, which a reader and a lia
 **The cost, and what stays.** An honest long proof is fetched up to nine times for each reader. A client still downloads the liar's proof, and keeps it if all eight lie too.
 The proofs that end the gateway's own deliveries are always kept, since its statuses rest on them. A liar can add only the headers since the ruling to those. They are few unless the gateway was away, and then at most 64 blocks were waiting.
 
-**Certificates of saving.** A leader can still shift value between those of one relay block. That breaks no promise: their sum proves that each listed holder signed, as [the protocol](../../docs/protocol/path.md) says, and no finality proof contains one.
+**Certificates of saving.** A leader can still shift value between those of one relay block. That breaks no promise: their sum proves that each listed holder signed, as [the protocol](../decisions/availability/argument-path.md) says, and no finality proof contains one.

@@ -17,3 +17,9 @@ To answer 500 or 410 whenever outgoing rules cover the number would not do. They
 
 **A try that failed.** The gateway gave 410 `dropped` only to a body that the outgoing rules accept, so a truly invalid one kept its 422. The expected failure then passed.
 But a body that nobody had ever posted got that 410 too, where `a_body_that_is_stored_on_its_parents_twin_is_not_refused` demands 413. The manual has a team post a dropped block again, so it would do that for ever. This was not kept.
+
+## Why what is left is no wrong answer
+
+A gateway that takes a post while it is cut off, and one that never got it, look the same to everybody else. So no "never" about a body can be true before a block with its number is final, and `lost_to` is the only answer that says it.
+413 and 422 say that these rules reject the body, and that nothing was signed here. `dropped` says that this gateway no longer offers the block, and `expired` that no proof is left. Each is true when it is given, and [the manual](../../docs/api.md#errors-and-limits) has the team keep its parent after each.
+The simulator's checker and the judge's rule `lost` demand that a team which does so never has a body final twice. So the known issues list this among the surprises.

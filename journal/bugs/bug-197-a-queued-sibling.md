@@ -22,7 +22,7 @@ Lists are counted as for a retired key's block, since a liar that has seen a hea
 
 **What it cost.**
 
-- After a restart, queued blocks wait for four relay blocks and for the lists of a quorum with whole disks. Whatever [holds up a start](../../docs/operating.md#a-gateway-that-waits) now holds them up too.
+- After a restart, queued blocks wait for four relay blocks and for the lists of a quorum with whole disks. Whatever [holds up a start](../../docs/running-a-gateway.md#a-gateway-that-waits) now holds them up too.
 - A sibling in doubt is a new reason for that wait. It ends with the silent validators' return, or with `--force-block`. Posting the sibling again does not end it.
 - An intact disk looks like an old one. So it too drops a block that had not been spread, if a valid sibling that it had dropped or forced its way past is still held.
 

@@ -9,3 +9,5 @@
 **Why the fix stays.** Both promises hold only if a chain may have 64 blocks included in a minute, so the registrar could grant a sixth as many chains. The 60 s are one of the five promises. Nothing was built.
 
 **The test** is `it_queues_48_blocks_beyond_a_default_chains_window`, which is expected to fail.
+
+**After a start** a gateway took all that it found for just included, so it took only 5 even if its chain had been idle for a day. It now goes by the age of the tip's proof, which `a_start_takes_a_whole_queue_if_its_chain_has_long_been_idle` tests.

@@ -13,3 +13,5 @@
 ## In version 4
 
 With [plain terms](../decisions/rules/terms-and-next.md), an upgrade overwrites the one that no block has used. Its upload can borrow that module's room from what no chain is promised. If the network has none, it waits for a block, and the command says so. The case is `idle_upgrades`.
+
+That wait has no fix. Both modules must be kept while a gateway that is cut off may have blocks under the older, and the room for modules is finite. It loses nothing, and the command's answer is true.

@@ -15,3 +15,7 @@
 The simulator misses the rule in 42 s on two cores, and keeps it in 120 s. No fix was tried.
 
 **The test** is `a_short_and_deep_overload_serves_every_chain_alike`, which plays that file in the simulator and is expected to fail.
+
+## With the shortage rule
+
+[Turns](../decisions/capacity/shortage.md) now go round in order. Simulated on 3, 2.1, 2 and 1.1 cores, the mean and the least were 3.4 and 2, 2.2 and 2, 2.1 and 1, and 0.9 and 0. On 1.1 cores fewer blocks become final than there are chains, so no rule can pass.

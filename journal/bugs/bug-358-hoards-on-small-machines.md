@@ -1,6 +1,6 @@
 # Bug 358: On too small machines, hostile chains keep honest ones waiting for minutes
 
-**Fixed.** It was never released. It came with the one credit and the one queue, which gave up equal shares for each chain.
+**Open.** It was fixed for version 3, and [is back in version 4](#back-in-version-4). It first came with the one credit and the one queue, which gave up equal shares for each chain.
 
 Among 13 simulated validators, 40 chains hoard valid blocks of 3 s, beside 26 honest chains of 0.4 s. The genesis states whatever admits that, which is several times the real workers. A true one would refuse those chains.
 
@@ -19,3 +19,11 @@ So the rule is narrower. An overloaded validator that has fewer workers than the
 A cheap chain beyond that tenth still slows with the rest.
 
 **The test.** `slow_chains_leave_a_late_chain_its_turn`.
+
+## Back in version 4
+
+[The shortage rule](../decisions/capacity/shortage.md) replaced the pace, and the sparing of small chains went with that. In a shortage every chain now gets the same share of its reservation.
+The test is in the long tier, so nobody saw it fail until db9eea03: the longest wait was 164 s and the mean 87 s, and 1,154 of the 1,300 honest blocks were final at the end. The slowest block waited 163 s for its chain's turn, and was final 1.3 s after it was accepted.
+
+The test is unchanged, and fails. No test of today's rule could be as strict, since the rule promises nothing from when a block was due. Nothing is lost, and it takes a genesis that states several times the real workers.
+A cure would let the smallest reservations, up to a tenth of all, keep their floors in a shortage. That changes what the relay chain grants, and was not built so shortly before a release.

@@ -1,6 +1,6 @@
 # Bug 381: A block gets more time to start than the registrar counts
 
-**Fixed.** It was argued, and never played. The registrar counts 6 ms to start a block. [Its time](../../docs/protocol/lapses.md#a-blocks-time) has 25 ms for that, so that a noisy start neither puts off an honest chain nor has its short block declined.
+**Fixed.** It was argued, and never played. The registrar counts 6 ms to start a block. [Its time](../decisions/approval/argument-lapses.md#a-blocks-time) has 25 ms for that, so that a noisy start neither puts off an honest chain nor has its short block declined.
 A hostile chain can spend the difference on its rules, and is not put off for it.
 
 At the default limit of 150 blocks a second that is 2.9 workers, or half as many in a large network. With full credits, it adds up to 14 s to the 24 s of work that six workers may have pending.

@@ -17,7 +17,7 @@ and a valid one was never included. This is why `hostile-owners` failed.
 ## The fix
 
 A pending block counts as the worst that its rules' limits allow. The genesis states the workers that every validator has (`least_checkers`), each chain has an equal part of them,
-and the relay chain includes a block only if it fits that part. The registrar cannot leave a chain without room for one block. [The protocol](../../docs/protocol/compute.md#capacity) has the rule, and `relay/src/capacity.rs` the code.
+and the relay chain includes a block only if it fits that part. The registrar cannot leave a chain without room for one block. [The protocol](../decisions/capacity/argument-capacity.md#capacity) has the rule, and `relay/src/capacity.rs` the code.
 
 No block may have over 2 × 10⁹ fuel, whatever the genesis says. The slow pools grow with the workers, and share their time equally ([bug 29](bug-29-evicted-for-ever.md)). A slow chain's disputes run side by side.
 

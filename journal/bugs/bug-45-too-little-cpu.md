@@ -17,7 +17,7 @@ On 11 cores, where it asks for 32, `hostile-leaders` [broke the 60 s too](../../
 ## The fix
 
 - The scheduler measures what share of a core its workers get, and charges a slice's time multiplied by that (`scheduler/speed.rs`). With a core for each worker, nothing changes. A backer's limit on a run stays by the clock.
-- While its workers get under a quarter of a core, a backer has a chain *rest* after a late approval (`backing/rests.rs`). [The protocol](../../docs/protocol/compute.md#overload) has the rule.
+- While its workers get under a quarter of a core, a backer has a chain *rest* after a late approval (`backing/rests.rs`). [The protocol](../decisions/capacity/argument-capacity.md#overload) has the rule.
 
 Each row is one simulated run of 31 validators on one and a half cores.
 

@@ -41,7 +41,7 @@ All 350 rows with a switch then held. Another 46 have none. `the_switches_of_the
 
 ## What is left
 
-- The relay chain cannot see overload, so it enforces a wider limit than honest backers do, and a chain with two lying backers can use it.
+- Since [the shortage rule](../decisions/capacity/shortage.md), the relay chain enforces the same turns as honest backers. But a chain with two lying backers can first use up its credit, once.
   `under_overload_lying_backers_gain_a_chain_nothing` in `relay/admission` is expected to fail: such a chain may bring four blocks where an honest one may bring none.
 - A warm connection sends its bundle unasked, so a refusal there can cost 5 MiB. The connection then stays cold for 15 s, but only until that backer saves one of the chain's blocks. It costs only the producer's upload, and no test is marked for it.
 

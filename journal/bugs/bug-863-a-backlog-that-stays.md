@@ -5,7 +5,7 @@
 **How it shows.** The drill was played once on 1cc2ade6, on 22 threads of a busy machine, where its file asks for 32. The longest wait was 110 s, and recovery took 85 s against 30. Accepted blocks took at most 46 s.
 [An earlier round](../measurements/earlier-figures.md#on-one-machine) had 35 s on 32 idle cores.
 
-**What the record shows.** Relay blocks came on time. The waits were refusals, 27,806 of about 32,000 by [the cut of credits](../../docs/protocol/compute.md#overload). In the two chains that we followed,
+**What the record shows.** Relay blocks came on time. The waits were refusals, 27,806 of about 32,000 by [the cut of credits](../decisions/capacity/argument-capacity.md#overload). In the two chains that we followed,
 the slow spell left a queue of 50 s. After it, backers took one block in each interval, so that queue never shrank.
 
 **Not known** is whether the workers had more to give. The drill slows a check by a multiple of its CPU time, which grows on a busy machine. We did not play the first release on the same cores, so this may be a regression.

@@ -50,3 +50,8 @@ Followers check it, and not the relay chain, since no hash covers the addresses 
 | Ask for consent unless the network is known to be public | A public network whose old names are gone would fall apart at a restart |
 
 **What is left.** A liar can still name another port of its own host, and the owner of a name that was reviewed can point it anywhere. Nor is consent asked for while too few of the genesis's names resolve.
+
+## Why that stays
+
+Neither loses data or gives a wrong answer: the other service gets a read of one of our routes, and the liar never sees its answer. A liar can call a port of its own host itself.
+To filter what the genesis's own names resolve to would cut off an operator whose name gives a private address inside its own network, which earlier releases allow.

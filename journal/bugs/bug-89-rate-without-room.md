@@ -19,5 +19,5 @@ Their blocks take over 5 s each, one at a time, so the rate does not hold them b
 **The cost.** Parts are equal, so one fast chain with much fuel limits the number of all chains. The default genesis admits 14 beside a chain of 200 ms with the default fuel, and 48 beside one of 1 s. Less fuel lifts that.
 A genesis whose own chains lack this room no longer starts.
 
-**What it does not promise.** While liars or overload keep blocks pending for longer, a chain with only this room falls behind until that ends. [The guide](../../docs/operating.md#hardware) has the room for that case, and the default genesis gives it to sixty chains of 6 s.
+**What it does not promise.** While liars or overload keep blocks pending for longer, a chain with only this room falls behind until that ends. [The guide](../../docs/founding.md#hardware) has the room for that case, and the default genesis gives it to sixty chains of 6 s.
 Demanding it of every grant would refuse all but 14 chains beside one of 1 s. And no chain has more than 16 blocks pending, whatever its interval.

@@ -10,7 +10,7 @@ A repeat of block 2 got 503, and nothing named the cause.
 **The fix.** The newest block is the last before any gap (`Ledger::newest`), so a saved block in the gap is rebuilt as in [bug 13](bug-13-gateway-lost-disk.md). While blocks wait above a gap, the gateway is not ready, and its 503 names the missing parent.
 It takes only a post that names the newest block as its parent, and that is the missing block. If several in a row are lost, only the last one's id is known, so the earlier ones are taken on the poster's word, as on an empty disk.
 
-The gateway could instead have dropped the blocks above the gap, and gone on by itself. That would throw away blocks that it had confirmed, so it is left to [the operator](../../docs/operating.md#a-gateway-that-waits).
+The gateway could instead have dropped the blocks above the gap, and gone on by itself. That would throw away blocks that it had confirmed, so it is left to [the operator](../../docs/running-a-gateway.md#a-gateway-that-waits).
 
 **The tests.** `gateway/tests/gateway/gaps.rs` loses the first file, a middle one, and two. Three of its tests failed before. The fourth shows that a lost block whose child is included holds nothing up.
 

@@ -99,13 +99,13 @@ On each machine, with its own `--place`, and then once on any:
 In the healthy run of 7559221 the median block spends 0.4 s being saved, 0.15 s until it is included, 0.55 s
 until it is drawn, 2.25 s being checked and 0.4 s until its proof is verified.
 
-![full-healthy](../../docs/plots/full-healthy.svg)
-![full-150-down](../../docs/plots/full-150-down.svg)
-![full-third-malicious](../../docs/plots/full-third-malicious.svg)
+![full-healthy](full-healthy.svg)
+![full-150-down](full-150-down.svg)
+![full-third-malicious](full-third-malicious.svg)
 
 Those are runs that passed. This is the attack on 67e4bc7:
 
-![full-third-malicious, failed](../../docs/plots/full-third-malicious-failed.svg)
+![full-third-malicious, failed](full-third-malicious-failed.svg)
 
 ### On one machine
 
@@ -142,10 +142,10 @@ Old and new ran three times in turn on another idle machine, an AMD EPYC with 32
 The two slow runs of ef8c10f each waited 19 s for their host's CPUs, so that pair overstates the last step. It also
 shows how little it takes to miss. Earlier runs of `dispute-flood` [failed](../decisions/approval/dispute-flood.md).
 
-![six-hundred](../../docs/plots/six-hundred.svg)
-![fetch-storm](../../docs/plots/fetch-storm.svg)
-![cascade](../../docs/plots/cascade.svg)
-![dispute-flood](../../docs/plots/dispute-flood.svg)
+![six-hundred](six-hundred.svg)
+![fetch-storm](fetch-storm.svg)
+![cascade](cascade.svg)
+![dispute-flood](dispute-flood.svg)
 
 **Too little CPU breaks the 60 s promise.** `six-hundred` needs 21 to 25 cores. On 8, backers
 [refuse the surplus](../decisions/capacity/overload.md), and all 360 blocks of a short run became final. But the
@@ -174,7 +174,7 @@ The same 64 machines, healthy, with 5 MiB blocks. The smaller points are one 36 
 | 600 | 30 | 3.16 | 3.74 | 63 | 0.09 | 72 | 27 |
 | 600 | 15 | 2.76 | 3.18 | 61 | 0.05 | 63 | 13 |
 
-![growth](../../docs/plots/growth.svg)
+![growth](growth.svg)
 
 Checks for each block hardly grow with the number of validators, so more validators means less work
 for each, and the same wait on the same machines. The wait grows with the chains, because all their

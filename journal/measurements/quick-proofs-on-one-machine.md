@@ -5,7 +5,7 @@ summary: "Two shortened drills before and after quick proofs. `mixed` waits abou
 
 # Quick proofs on one machine
 
-We played two drills on aaa20719, before [quick proofs](../../docs/protocol/quick-proofs.md), and on ee17919b, which has them.
+We played two drills on aaa20719, before [quick proofs](../decisions/approval/argument-quick-proofs.md), and on ee17919b, which has them.
 The two are 157 commits apart, so the figures do not show what quick proofs gain by themselves.
 
 ## Method

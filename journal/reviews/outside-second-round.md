@@ -64,7 +64,7 @@ A network of 600 processes ran beside it. After the plan had killed and restarte
   for posts that only write to their disk, and that had taken about 0.05 s just before.
 
 No answer was wrong, every block became final within 39 s, and every bundle came back. The
-[operator's guide](../../docs/operating.md#hardware) asks for a file system of its own, with syncs of a few milliseconds, so we
+[operator's guide](../../docs/founding.md#hardware) asks for a file system of its own, with syncs of a few milliseconds, so we
 blame the machine. The check could excuse the time of a slow start, but then it would also excuse a validator that is slow by
 its own fault. We left it as it is, and did not run that commit again.
 

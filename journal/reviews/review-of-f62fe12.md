@@ -9,7 +9,7 @@ summary: "Each finding is listed with its fix and its test."
 Commit f62fe12 was read and attacked as an outside auditor would do it. The review forged no proof, made no
 fork, and got no honest validator punished. It did find one break of safety, one permanent halt, and many
 ways to break the promise of finality within 60 s. Most have the same cause: two parties share something
-scarce, and the one who makes the work does not pay for it. [docs/resources.md](../../docs/resources.md) now
+scarce, and the one who makes the work does not pay for it. [docs/resources.md](../decisions/code/who-pays.md) now
 lists every such thing with its payer.
 
 The journal and the commits refer to the findings by the names below. Most of the review's figures come from

@@ -14,7 +14,7 @@ The release build of that commit failed, in `lattice-sim`. Each scenario ran onc
 
 Messages 2 and 3 are now nowhere: `outbox/shop?after=2` gives a letter without messages. The inbox says `only_copy: 2`, of a gateway that has no copy.
 Without step 4 the outbox gives all four. Whoever can make a chain send can cause step 4, any time later.
-[The protocol](../../docs/protocol/messages.md#who-keeps-a-message) says that no single disk can lose a message, and that the gateway warns long before the bundle expires.
+[The protocol](../decisions/gateway/argument-messages.md#who-keeps-a-message) says that no single disk can lose a message, and that the gateway warns long before the bundle expires.
 A gateway could refill its outbox from the keepers, or keepers could never evict what has expired. Only the second makes the warning timely.
 
 ### 2. A false `lost_to`, after which one bundle is final twice (played twice, to its end once)

@@ -75,7 +75,7 @@ escalation, which collectors have replaced. These remain, and none of them gives
 - If most validators *start* with clocks that are ahead, they delete chunks early by that much.
   [A jump while they run deletes nothing,](../decisions/storage/retention.md) but repair then skips blocks that relay time calls too old.
 
-These are resources that [the table](../../docs/resources.md) does not yet share fairly, or does not bound.
+These are resources that [the table](../decisions/code/who-pays.md) does not yet share fairly, or does not bound.
 
 - Arriving bundles share 256 MiB at a backer. Over 50 hostile chains at one backer that renew their uploads every
   10 s can [keep out bundles that are larger than an equal share](../decisions/capacity/tenants.md#arriving-bundles). This is a calculation.

@@ -24,7 +24,7 @@
 //! A heavy block is final sooner if it is checked in [`Part`]s, on several cores at once.
 //!
 //! Take hashes and signatures from [`crypto`], which validators compute natively, for less fuel.
-//! [`mail`] has messages between chains, and the time.
+//! The feature `curves` adds P-256, pairings and KZG proofs. [`mail`] has messages between chains, and the time.
 
 #![no_std]
 #![warn(missing_docs)]
@@ -37,6 +37,8 @@ pub mod guest;
 
 #[cfg_attr(not(target_arch = "wasm32"), path = "native.rs")]
 pub mod crypto;
+#[cfg(feature = "curves")]
+pub mod curves;
 pub mod mail;
 
 /// A chain's own commitment to its state.

@@ -1,6 +1,7 @@
 //! The `lattice` command. Each subcommand is one file under `commands/`.
 
 mod commands;
+mod filing;
 mod network;
 mod output;
 mod secrets;

@@ -75,7 +75,7 @@ impl Network {
             if client.validator_set().epoch() > given {
                 eprintln!(
                     "the validators have changed; get their genesis with `lattice change status \
-                     --save FILE` before the old ones retire"
+                     --save FILE`"
                 );
             }
             let unusable = || format!("cannot use {}", self.genesis.display());

@@ -30,14 +30,7 @@ pub fn unlock<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(T, Option<Str
 
 /// As [`unlock`], for the seed in a plain key file or in a validator's.
 pub fn unlock_seed(path: &Path) -> anyhow::Result<(Seed, Option<String>)> {
-    #[derive(serde::Deserialize)]
-    #[serde(untagged)]
-    enum Secret {
-        Plain(Seed),
-        Validators { seed: Seed },
-    }
-    let (Secret::Plain(seed) | Secret::Validators { seed }, passphrase) = unlock(path)?;
-    Ok((seed, passphrase))
+    unlock(path).map(|(secret, passphrase)| (keyfile::AnySeed::seed(secret), passphrase))
 }
 
 /// The passphrase for a new key file.

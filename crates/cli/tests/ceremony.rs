@@ -351,7 +351,7 @@ fn attending_again_keeps_the_addresses_of_validators_that_have_moved() {
 fn the_guide_makes_a_folder_that_founders_can_share() {
     let room = Room::new(4);
     fs::remove_dir_all(room.path("shared")).unwrap();
-    let guide = include_str!("../../../docs/operating.md");
+    let guide = include_str!("../../../docs/founding.md");
     let before = guide.split("lattice ceremony plan").next().unwrap();
     for line in before.lines().filter(|line| line.starts_with("       mkdir ")) {
         printed(Command::new("sh").args(["-c", line]).current_dir(room.dir.path()).output());

@@ -25,11 +25,23 @@ fn every_metric_that_is_named_anywhere_exists() {
     names.extend(SYMPTOMS.map(|symptom| symptom.0));
 
     let network = Network::found();
-    let _running = network.start_all();
+    let mut running = network.start_all();
     let text = get(network.configs[0].api, "/metrics").unwrap();
     let metrics = Metrics::parse(&text);
     names.retain(|name| metrics.get(name).is_none());
-    assert!(names.is_empty(), "a validator has no {names:?}");
+    assert!(
+        names.iter().all(|it| it.starts_with("lattice_service_")),
+        "a validator has no {names:?}"
+    );
+
+    running[0].terminate();
+    network.configs[0].save(&network.dir.path().join("config.toml")).unwrap();
+    running[0] =
+        common::Running(common::lattice().arg("run").arg(network.dir.path()).spawn().unwrap());
+    common::eventually(&format!("a service has {names:?}"), || {
+        let metrics = Metrics::parse(&get(network.configs[0].api, "/metrics")?);
+        names.iter().all(|name| metrics.get(name).is_some()).then_some(())
+    });
 
     // Bug 1946.
     let served = text.lines().filter_map(|line| line.split(['{', ' ']).next());

@@ -14,14 +14,18 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 pub(crate) type Arrivals = BTreeMap<ChainName, Result<ArrivedTip, Instant>>;
 
 impl Client {
+    /// Whether `proof` is of an earlier epoch, and this one has a word on that.
+    pub(crate) fn is_after(&self, proof: &Proof) -> bool {
+        let own = self.validator_set();
+        !own.is_old()
+            && own.ancestry().any(|it| it.hash() == proof.genesis && it.hash() != own.hash())
+    }
+
     /// The verified tip with which the chain of `proof` arrived here, if that proof is of an earlier epoch
     /// and a validator gives it. It begins no survey.
     pub async fn arrived_tip(&self, proof: &Proof) -> Option<ArrivedTip> {
         let (own, name) = (self.validator_set(), &proof.header.chain);
-        if own.is_old()
-            || proof.genesis == own.hash()
-            || !own.ancestry().any(|it| it.hash() == proof.genesis)
-        {
+        if !self.is_after(proof) {
             return None;
         }
         match self.0.arrivals.lock().get(name) {

@@ -11,7 +11,9 @@ use lattice_producer::{
     Output, Run,
     deliver::{BY_TERMS, Call, Links, Outcome, Request},
 };
-use lattice_protocol::{ChainName, RunTime, SignedHeader, SigningKey, TimedRules, ValidatorIndex};
+use lattice_protocol::{
+    BlockId, ChainName, RunTime, SignedHeader, SigningKey, TimedRules, ValidatorIndex,
+};
 use std::time::Instant;
 
 impl Client {
@@ -28,30 +30,46 @@ impl Client {
     }
 
     /// Carries out a request of the core's, and calls `heard` at each sign of life. An error is that of a
-    /// hand-in, or of a question for room.
+    /// hand-in.
     pub async fn call(
         &self,
         key: &SigningKey,
         Call { block, to, .. }: Call,
         request: Request,
-        heard: impl Fn(Sign),
+        heard: impl Fn(Outcome),
     ) -> Result<Option<Outcome>, Error> {
-        let pass = || Some(SignedPass::new(self.validator_set(), key, Pass { block, backer: to }));
+        if let Request::HandIn { header, bundle, .. } = &request {
+            self.keep_warm(&header.body.chain, bundle.len());
+        }
+        let began = Instant::now();
+        let outcome = self.carry_out(Some(key), (block, to), request, heard).await?;
+        if let Some(Outcome::Saved(candidate)) = &outcome {
+            self.note_saved(candidate, began.elapsed());
+        }
+        Ok(outcome)
+    }
+
+    /// The same, for a caller that times its blocks itself, and may have no key.
+    pub(crate) async fn carry_out(
+        &self,
+        key: Option<&SigningKey>,
+        (block, to): (BlockId, ValidatorIndex),
+        request: Request,
+        heard: impl Fn(Outcome),
+    ) -> Result<Option<Outcome>, Error> {
         Ok(match request {
             Request::HandIn { header, bundle, team } => {
-                self.keep_warm(&header.body.chain, bundle.len());
-                let began = Instant::now();
-                let saved = self.hand_in_watched(to, &header, pass(), &team, bundle, heard).await;
-                let candidate = saved.inspect_err(|error| {
+                let pass = Pass { block, backer: to };
+                let pass = key.map(|key| SignedPass::new(self.validator_set(), key, pass));
+                let heard =
+                    |sign| heard(if sign == Sign::Alone { Outcome::Alone } else { Outcome::Heard });
+                let saved = self.hand_in_watched(to, &header, pass, &team, bundle, heard).await;
+                Some(Outcome::Saved(saved.inspect_err(|error| {
+                    tracing::debug!(target: "lattice::block", %block, backer = to, %error, "hand-in failed");
                     if error.code().is_none() {
                         self.0.peers.lock().avoid(to);
                     }
-                })?;
-                self.note_saved(&candidate, began.elapsed());
-                Some(Outcome::Saved(candidate))
-            }
-            Request::Room(header) => {
-                self.ask_for_room(to, &header, pass()).await.map(|()| Some(Outcome::Room(None)))?
+                })?))
             }
             Request::Offer(candidate) => {
                 let refusal = self.post(to, "/v1/candidates", &candidate).await.err();
@@ -80,16 +98,20 @@ impl Client {
         refusal(self.clone(), self.certain()).await
     }
 
-    /// Whether the proxies of these backers leave no two who could save the block. It takes the refusals
-    /// of a third and one too.
-    pub async fn is_turned_away(
+    /// Words for it, if the proxies of these backers leave no two who could save the block. It takes the
+    /// refusals of a third and one too. `error` is the last of them.
+    pub async fn wall(
         &self,
         (header, bundle): (&SignedHeader, &bytes::Bytes),
         walled_off: &[ValidatorIndex],
-    ) -> bool {
-        let group = self.members(&header.body.chain);
-        group.iter().filter(|one| !walled_off.contains(one)).count() < 2
-            && (walled_off.len() >= self.certain() || self.is_walled_off(header, bundle).await)
+        error: &Error,
+    ) -> Option<String> {
+        let (group, count) = (self.members(&header.body.chain), walled_off.len());
+        let is_stuck = error.is_a_proxys_refusal()
+            && group.iter().filter(|one| !walled_off.contains(one)).count() < 2
+            && (count >= self.certain() || Box::pin(self.is_walled_off(header, bundle)).await);
+        is_stuck
+            .then(|| format!("{count} backers turned its {} bytes away with {error}", bundle.len()))
     }
 }
 

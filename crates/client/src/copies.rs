@@ -19,7 +19,12 @@ impl Client {
 
     /// [`Self::final_block`], for a validator that asks its peers.
     pub async fn copy_of_tip(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
-        let ask = |at| self.final_block_at(at, (chain, number), COPY, Duration::ZERO);
+        let ask = |at| async move {
+            self.verified(
+                self.claimed_final_block(at, (chain, number), COPY, Duration::ZERO).await?,
+            )
+            .await
+        };
         self.anybodys("proof", ask).await
     }
 

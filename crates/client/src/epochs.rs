@@ -165,7 +165,7 @@ impl Client {
         let (hash, apis) = match self.polling().change(None, closed).await {
             Ok(Some(closed)) => closed,
             Ok(None) => return Ok(None),
-            Err(silence) => return self.revived().await.map(Some).ok_or(silence),
+            Err(silence) => return self.descendant().await.map(Some).ok_or(silence),
         };
         let next = match self.successor_at(hash, &apis).await {
             Ok(next) => next,
@@ -184,13 +184,18 @@ impl Client {
 
     /// The same for a caller that knows the closing.
     pub async fn successor_at(&self, hash: Digest, apis: &[String]) -> Result<Self, Error> {
-        if let Some(next) = self.next_from(&connections::pool_for(apis), apis, "", hash, apis).await
+        // One port may serve several epochs.
+        let epoch = self.validator_set().epoch();
+        let (of_next, of_own) =
+            (format!("?epoch={}", epoch + 1), format!("?later=true&epoch={epoch}"));
+        if let Some(next) =
+            self.next_from(&connections::pool_for(apis), apis, &of_next, hash, apis).await
         {
             return Ok(Self::new(next));
         }
         // All may have moved since they were endorsed. This epoch's validators follow them.
         let own = self.at_known_locations().genesis().apis();
-        if let Some(next) = self.next_from(&self.0.reads, &own, "?later=true", hash, apis).await {
+        if let Some(next) = self.next_from(&self.0.reads, &own, &of_own, hash, apis).await {
             let next = Self::new(next);
             // The first round can only bring this epoch's word, which may be a liar's.
             if next.learn_locations().await || next.learn_locations().await {
@@ -245,7 +250,8 @@ impl Client {
         loop {
             sleep(SURVEY_PAUSE).await;
             let api = &apis[rand::random_range(0..apis.len())];
-            let genesis = self.next_genesis(&pool, &apis, api, "?linked=true").await;
+            let query = format!("?linked=true&epoch={}", charter.epoch());
+            let genesis = self.next_genesis(&pool, &apis, api, &query).await;
             if let Some(Ok(heir)) =
                 genesis.filter(|it| it.proposal() == digest).map(ValidatorSet::new)
                 && let heir = Self::new(heir)

@@ -9,8 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) const GRANTS_LIFE: Duration = Duration::from_millis(700);
+
 #[derive(Default)]
 pub(crate) struct Group {
+    /// The highest relay height at which the chain's `granted_through` was proven, and its value.
+    grants: (u64, Option<u64>),
+    grants_asked: Option<tokio::time::Instant>,
     members: Vec<ValidatorIndex>,
     /// From the last period. They may lapse at any time, so they come after the others.
     spares: Vec<ValidatorIndex>,
@@ -100,6 +105,22 @@ impl Client {
             group.warm.more_lanes = self.0.config.warm_lanes(interval_ms) - 1;
         });
         Ok(())
+    }
+
+    pub(crate) fn awaits_turn(&self, header: &Header) -> bool {
+        self.with_group(&header.chain, |it| it.grants.1.is_some_and(|last| header.number > last))
+    }
+
+    /// The chain's deliveries share each reading.
+    pub(crate) async fn refresh_grants(&self, chain: &ChainName) {
+        let is_due = self.with_group(chain, |group| {
+            let is_due = group.grants_asked.is_none_or(|at| at.elapsed() >= GRANTS_LIFE);
+            is_due.then(|| group.grants_asked = Some(tokio::time::Instant::now())).is_some()
+        });
+        if is_due && let Ok(proof) = self.hasty().chain_proof(chain, 0).await {
+            let grants = (proof.height(), proof.chain.granted_through);
+            self.with_group(chain, |group| group.grants = group.grants.max(grants));
+        }
     }
 
     /// How long such a block should take to be saved.

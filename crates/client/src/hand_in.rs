@@ -174,18 +174,6 @@ impl Client {
         }
     }
 
-    /// Asks whether the backer would take the block now.
-    pub(crate) async fn ask_for_room(
-        &self,
-        to: ValidatorIndex,
-        header: &SignedHeader,
-        pass: Option<SignedPass>,
-    ) -> Result<(), Error> {
-        let (signed, pass) = credentials(header, pass);
-        let request = self.hand_in_step(to, "ask", &to.to_string(), &signed, &pass);
-        self.unless_silent(self.upload(to, request, Bytes::new())).await?.map(drop)
-    }
-
     fn hand_in_step(
         &self,
         to: ValidatorIndex,

@@ -51,7 +51,7 @@ impl Client {
                     == (chain, after.checked_add(place + 1), RulingKind::Final)
             };
             let other = || Error::lie("that is not the next final block");
-            self.verified(block.proof.filter(is_next).ok_or_else(other)?).await
+            self.believed(block.proof.filter(is_next).ok_or_else(other)?).await
         });
         stream::iter(Vec::from_iter(checked)).buffered(VERIFIED_AT_ONCE).try_collect().await
     }

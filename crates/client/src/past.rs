@@ -65,6 +65,13 @@ impl Client {
         client
     }
 
+    /// Has this client's newest epoch bear out the rulings that a new client of an `earlier` one finds.
+    fn read_for(&self, mut earlier: Self) -> Self {
+        let newest = self.0.newest.clone().or_else(|| (!self.0.is_past).then(|| self.apart()));
+        Arc::get_mut(&mut earlier.0).expect("it has no clone yet").newest = newest;
+        earlier
+    }
+
     /// Whether a quorum has copied all that never expires from the epoch before. A third and one
     /// of those are honest, which is what the others need to copy it from them.
     pub async fn has_inherited(&self) -> bool {
@@ -167,7 +174,7 @@ impl Client {
             None => Earlier::Retired,
             Some(_) if self.serving_earlier().is_some() => return Ok(()),
             Some((_, keys)) if self.validator_set().genesis().follows.is_some() => {
-                Earlier::Serving(self.before(keys))
+                Earlier::Serving(self.read_for(self.before(keys)))
             }
             // Only the newest genesis is at hand, and that has the URLs of one epoch before it.
             Some((hash, keys)) => {
@@ -181,7 +188,7 @@ impl Client {
                 };
                 let (own, apis) = self.first(ask).await?;
                 let places = apis.into_iter().map(|api| (String::new(), api));
-                Earlier::Serving(self.before_by(&own, keys.at((0..).zip(places))))
+                Earlier::Serving(self.read_for(self.before_by(&own, keys.at((0..).zip(places)))))
             }
         };
         if let Earlier::Serving(earlier) = &earlier {

@@ -4,7 +4,7 @@
 //! included, so the client [remembers](crate::Memory) the higher tip.
 
 use crate::{Client, Error, blocking, sizes::Size};
-use lattice_protocol::{BlockId, QuickProof, ValidatorIndex};
+use lattice_protocol::{BlockId, ProofError, QuickProof, ValidatorIndex};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,16 +20,24 @@ impl Client {
         id: BlockId,
         wait: Duration,
     ) -> Result<QuickProof, Error> {
-        let path = format!("/v1/blocks/{id}/quick-proof?");
-        let given: QuickProof = self.poll(Size::Proof, backer, &path, wait).await?;
         let own = self.validator_set().clone();
+        // A genesis lacks its predecessor's closing, which the last link brings.
+        let is_linked = own.is_linked();
+        let since = own.epoch() - u32::from(!is_linked);
+        let path = format!("/v1/blocks/{id}/quick-proof?since={since}&");
+        let given: QuickProof = self.poll(Size::Proof, backer, &path, wait).await?;
         // A later epoch's would be of a twin. A liar could also leave out the links, or pad them.
         if given.header.id() != id || given.genesis != own.hash() {
             return Err(Error::lie("that is not the block's quick proof"));
         }
-        let proof = QuickProof { links: own.links(), ..given };
-        let proof =
-            blocking(move || proof.verify(&own).map(|_| proof)).await.map_err(Error::lie)?;
+        let links = Vec::from_iter(given.links.last().filter(|_| !is_linked).cloned());
+        let bare = QuickProof { links, ..given };
+        let verify = move || {
+            bare.verify(&own)?;
+            let proof = QuickProof { links: own.links(), ..bare };
+            own.is_linked().then_some(proof).ok_or(ProofError::OtherGenesis)
+        };
+        let proof = blocking(verify).await.map_err(Error::lie)?;
         self.memory().send_if_modified(|it| it.note_quick(&proof.header.chain, proof.header.tip()));
         Ok(proof)
     }

@@ -156,6 +156,12 @@ impl Client {
         Ok(proof)
     }
 
+    /// The same for a caller that goes by it.
+    pub(crate) async fn believed(&self, proof: Proof) -> Result<Proof, Error> {
+        let proof = self.verified(proof).await?;
+        self.unless_forged(&proof).await.map(|()| proof)
+    }
+
     /// The verified proof of a block's end, from one validator, which may wait for it.
     pub async fn ruling_at(
         &self,
@@ -168,7 +174,7 @@ impl Client {
         if proof.ruling.block != id || !proof.ruling.kind.is_ending() {
             return Err(Error::lie("that is not the block's end"));
         }
-        self.verified(proof).await
+        self.believed(proof).await
     }
 
     /// The verified proof that a block is final, invalid or orphaned.
@@ -193,7 +199,17 @@ impl Client {
         self.unpadded(proof, |at| self.ruling_at(at, id, Duration::ZERO)).await
     }
 
-    pub(crate) async fn final_block_at(
+    async fn final_block_at(
+        &self,
+        at: ValidatorIndex,
+        block: (&ChainName, u64),
+        wait: Duration,
+    ) -> Result<Proof, Error> {
+        self.believed(self.claimed_final_block(at, block, "", wait).await?).await
+    }
+
+    /// It is not verified.
+    pub(crate) async fn claimed_final_block(
         &self,
         at: ValidatorIndex,
         (chain, number): (&ChainName, u64),
@@ -207,18 +223,18 @@ impl Client {
         if (named, *numbered, proof.ruling.kind) != (chain, number, RulingKind::Final) {
             return Err(Error::lie("that is not the final block"));
         }
-        self.verified(proof).await
+        Ok(proof)
     }
 
     /// The verified finality proof of a chain's block with this number.
     pub async fn final_block(&self, chain: &ChainName, number: u64) -> Result<Proof, Error> {
-        let ask = |at| self.final_block_at(at, (chain, number), "", Duration::ZERO);
+        let ask = |at| self.final_block_at(at, (chain, number), Duration::ZERO);
         Ok(self.unpadded(self.first(ask).await?, ask).await)
     }
 
     /// Waits, through any outage, for [`Client::final_block`].
     pub async fn wait_final_block(&self, chain: &ChainName, number: u64) -> Proof {
-        let ask = |at, wait| self.final_block_at(at, (chain, number), "", wait);
+        let ask = |at, wait| self.final_block_at(at, (chain, number), wait);
         self.unpadded(self.watch(ask).await, |at| ask(at, Duration::ZERO)).await
     }
 

@@ -148,6 +148,11 @@ impl Runner {
         Sandbox::own().is_some_and(|sandbox| sandbox.compile(&sandbox_rules(rules)).is_ok())
     }
 
+    /// Has the rules compiled in the background, as validators do. Else only slow runs earn that.
+    pub fn expect(rules: &Rules) {
+        Sandbox::own().inspect(|sandbox| sandbox.expect(vec![sandbox_rules(rules)]));
+    }
+
     /// Whether all its runs have ended in compiled code, so that their times are true ones.
     pub fn has_run_compiled(&self) -> bool {
         Sandbox::own().is_some() && !self.has_interpreted.load(Relaxed)

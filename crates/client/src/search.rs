@@ -135,7 +135,8 @@ impl Client {
 
     async fn learn_at(&self, Source { client, query, .. }: &Source, api: &str) -> Option<()> {
         let known = Location::digest_of(self.0.locations.lock().known.values());
-        let request = self.0.http.get(format!("{api}/v1/change/locations?{query}known={known}"));
+        let url = format!("{api}/v1/change/locations?{query}known={known}");
+        let request = client.request_at(reqwest::Method::GET, url);
         let answer = carry(&client.0.reads, request).await.ok()?;
         client.is_own_network(&answer).ok()?;
         let all: Vec<Signed<Location>> = parse(&read(answer, MOST_BYTES).await.ok()?).ok()?;

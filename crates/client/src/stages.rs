@@ -1,16 +1,18 @@
 //! How far a block has come, by proof.
 
 use crate::{
-    Client, Code, Error, blocking, past,
+    Client, Code, Doubt, Error, blocking, past,
     quorum_query::Care,
     sizes::Size,
     wire::{BlockStatus, Stage},
 };
+use futures::FutureExt;
 use lattice_protocol::{
     BlockId, Digest, Header, OpenPlace, PlaceWitness, StageProof, ValidatorIndex,
 };
 use parking_lot::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
+use tokio::time::{Instant, sleep_until};
 
 impl Client {
     /// One validator's word on a block's stage. Only its header is verified.
@@ -28,14 +30,14 @@ impl Client {
     }
 
     /// A block's proven status. One that is not on the relay chain is `received`. It misses nothing that
-    /// was on the relay chain at this call, unless the client is [polling](Self::polling).
+    /// was on the relay chain at this call, and no quick proof, unless the client is [polling](Self::polling).
     pub async fn block(&self, id: BlockId) -> Result<BlockStatus, Error> {
         let unincluded = &Mutex::new(None);
         let read = |it: Self| async move {
             let status = if it.validator_set().genesis().is_first_release() {
                 it.block_of_first_release(id).await?
             } else {
-                it.first_of_all(|at| it.status_at(at, id)).await?
+                it.own_block(id).await?
             };
             if status.stage == Stage::Received && it.may_be_an_old_orphan(&status.header).await {
                 unincluded.lock().get_or_insert((it.validator_set().epoch(), status));
@@ -51,6 +53,25 @@ impl Client {
             (Some(code), Some((_, status))) if past::is_absent(code) => Ok(status),
             _ => answer,
         }
+    }
+
+    async fn own_block(&self, id: BlockId) -> Result<BlockStatus, Error> {
+        let read = || self.first_of_all(|at| self.status_at(at, id));
+        let current = read().await?;
+        let chain = &current.0.chain.clone();
+        let doubt = |(status, height): &(BlockStatus, u64)| {
+            let is_pending = (Stage::Included..Stage::Final).contains(&status.stage);
+            let doubt = Doubt { height: *height, chain, number: status.number };
+            (is_pending && self.1 == Care::Thorough).then_some(doubt)
+        };
+        let later = async |old| {
+            let again = Instant::now() + Duration::from_millis(self.0.config.first_pause_ms);
+            match read().await {
+                Ok(new) => new,
+                Err(_) => sleep_until(again).map(|()| old).await,
+            }
+        };
+        Ok(self.lock_survey().outwait(current, doubt, later).await?.0)
     }
 
     /// An epoch does not remember its predecessors' orphans, so it proves only that it has not included
@@ -78,7 +99,11 @@ impl Client {
     }
 
     /// A poll goes by any relay block that is recent by this machine's clock. A wrong clock costs it a nonce.
-    async fn status_at(&self, at: ValidatorIndex, id: BlockId) -> Result<BlockStatus, Error> {
+    async fn status_at(
+        &self,
+        at: ValidatorIndex,
+        id: BlockId,
+    ) -> Result<(BlockStatus, u64), Error> {
         let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
         let is_recent = |open: &OpenPlace| {
             let header = open.chain.finality_certificate.headers.first();
@@ -110,20 +135,22 @@ impl Client {
         self.poll(Size::Proof, at, &format!("/v1/blocks/{id}/stage?"), wait).await
     }
 
-    /// `None` if the proof can go stale, and is not fresh enough.
+    /// With its relay height, if it can go stale. `None` if it can, and is not fresh enough.
     async fn status_by(
         &self,
         id: BlockId,
         proof: StageProof,
         is_fresh: impl Fn(&OpenPlace) -> bool,
-    ) -> Result<Option<BlockStatus>, Error> {
+    ) -> Result<Option<(BlockStatus, u64)>, Error> {
         if proof.header.id() != id {
             return Err(Error::lie("that is not the block's stage"));
         }
-        let is_closed = match &proof.witness {
+        let (is_closed, height) = match &proof.witness {
             PlaceWitness::State(open) if !is_fresh(open) => return Ok(None),
-            PlaceWitness::State(open) => open.closed.is_some() && !self.0.is_past,
-            PlaceWitness::Ruling(_) => false,
+            PlaceWitness::State(open) => {
+                (open.closed.is_some() && !self.0.is_past, open.chain.height())
+            }
+            PlaceWitness::Ruling(_) => (false, 0),
         };
         let validator_set = self.validator_set().clone();
         let proof = blocking(move || proof.verify(&validator_set).map(|()| proof))
@@ -131,19 +158,18 @@ impl Client {
             .map_err(Error::lie)?;
         if let Some(ending) = proof.ending() {
             self.unless_left_behind(ending).await?;
+            self.unless_forged(ending).await?;
             self.remember_proof(ending);
         }
         let two_thirds = self.validator_set().thresholds().two_thirds();
-        Ok(Some(match (proof.ending(), proof.place.timeline.clone()) {
+        let status = match (proof.ending(), proof.place.timeline.clone()) {
             (Some(ending), timeline) => BlockStatus { timeline, ..BlockStatus::ruled(ending) },
             (None, Some(timeline)) if proof.place.pending == Some(id) => {
                 let pending = BlockStatus::pending(&proof.header, timeline, two_thirds);
                 match self.memory().borrow().quick.get(&proof.header.chain) {
                     // An older proof may show a sibling that has since been dropped.
-                    Some(tip) if tip.id == id => {
-                        let BlockStatus { timeline, .. } = pending;
-                        BlockStatus { timeline, ..BlockStatus::new(&proof.header, Stage::Final) }
-                    }
+                    // Only the ruling completes a timeline, and a final block has one for good.
+                    Some(tip) if tip.id == id => BlockStatus::new(&proof.header, Stage::Final),
                     _ => pending,
                 }
             }
@@ -154,14 +180,15 @@ impl Client {
                     .into());
             }
             _ => BlockStatus::new(&proof.header, Stage::Received),
-        }))
+        };
+        Ok(Some((status, height)))
     }
 
     /// Waits, through any outage, for the proof that a block has been included.
     pub async fn wait_included(&self, id: BlockId) {
         let ask = |at, wait| async move {
             match self.status_by(id, self.newest_stage(at, id, wait).await?, |_| true).await? {
-                Some(status) if status.stage >= Stage::Included => Ok(()),
+                Some((status, _)) if status.stage >= Stage::Included => Ok(()),
                 _ => Err(Code::NotFinal.because("not included yet").into()),
             }
         };

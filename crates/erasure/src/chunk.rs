@@ -21,7 +21,7 @@ pub struct Chunk {
 /// A chunk that is known to stand at its index under some chunk root.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvenChunk {
-    chunk: Chunk,
+    pub(crate) chunk: Chunk,
     pub(crate) root: Hash,
     pub(crate) leaf: Hash,
 }

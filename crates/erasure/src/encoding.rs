@@ -1,9 +1,11 @@
 //! All the chunks under one root.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::merkle::Tree;
-use crate::{Chunk, Code, Hash, leaves};
+use crate::{Chunk, ChunkRun, Code, Hash, leaves};
 
 /// Every chunk of a bundle, and the Merkle tree over them.
 #[derive(Clone, Debug)]
@@ -39,6 +41,15 @@ impl Encoding {
     pub fn chunk(&self, index: usize) -> Chunk {
         let data = self.shards[index].clone();
         Chunk { index: index as u16, data, proof: self.tree.path(index) }
+    }
+
+    /// The chunks at `indices`, with one proof.
+    ///
+    /// # Panics
+    /// If there is no chunk at one of them.
+    pub fn run(&self, indices: Range<usize>) -> ChunkRun {
+        let data = self.shards[indices.clone()].concat().into();
+        ChunkRun { first: indices.start as u16, data, proof: self.tree.border(indices) }
     }
 
     /// The chunks' bytes, without proofs.

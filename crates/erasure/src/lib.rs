@@ -23,10 +23,12 @@ mod encoding;
 mod leaves;
 mod merkle;
 mod rebuild;
+mod run;
 
 pub use chunk::{Chunk, Error, ProvenChunk};
 pub use code::Code;
 pub use encoding::Encoding;
 pub use rebuild::RebuildError;
+pub use run::ChunkRun;
 
 type Hash = [u8; 32];

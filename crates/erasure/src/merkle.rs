@@ -1,5 +1,7 @@
 //! A binary Merkle tree. Every path has the same length; an odd node out is paired with zeros.
 
+use std::ops::Range;
+
 use crate::{Hash, leaves::hash_pairs};
 
 /// Leaves are hashed under another key, so that no node can pass for one.
@@ -33,6 +35,60 @@ impl Tree {
     pub fn path(&self, index: usize) -> Vec<Hash> {
         let below_root = &self.levels[..self.levels.len() - 1];
         below_root.iter().enumerate().map(|(height, level)| level[(index >> height) ^ 1]).collect()
+    }
+
+    /// What a [`Span`] needs besides these leaves.
+    pub fn border(&self, Range { mut start, mut end }: Range<usize>) -> Vec<Hash> {
+        let mut border = Vec::new();
+        for level in &self.levels[..self.levels.len() - 1] {
+            border.extend((start % 2 == 1).then(|| level[start - 1]));
+            border.extend((end % 2 == 1).then(|| level[end]));
+            (start, end) = (start / 2, end.div_ceil(2));
+        }
+        border
+    }
+}
+
+/// The part of a tree that stands on some neighbouring leaves.
+pub(crate) struct Span {
+    /// From the leaves upwards, each with the index of its first node.
+    levels: Vec<(usize, Vec<Hash>)>,
+    root: Hash,
+}
+
+impl Span {
+    /// `nodes` are leaves from `start` on, among `leaves` in all. `None` if `border` has the wrong length.
+    pub fn climb(
+        leaves: usize,
+        mut start: usize,
+        mut nodes: Vec<Hash>,
+        border: &[Hash],
+    ) -> Option<Self> {
+        let (mut border, mut levels) = (border.iter().copied(), Vec::new());
+        for _ in 0..depth(leaves) {
+            if start % 2 == 1 {
+                nodes.insert(0, border.next()?);
+            }
+            if nodes.len() % 2 == 1 {
+                nodes.push(border.next()?);
+            }
+            let parents = hash_pairs(NODE_KEY, &nodes);
+            start /= 2;
+            levels.push((2 * start, std::mem::replace(&mut nodes, parents)));
+        }
+        let [root] = nodes[..] else { return None };
+        border.next().is_none().then_some(Self { levels, root })
+    }
+
+    pub fn root(&self) -> Hash {
+        self.root
+    }
+
+    pub fn path(&self, index: usize) -> Vec<Hash> {
+        let sibling = |(height, (start, nodes)): (usize, &(usize, Vec<Hash>))| {
+            nodes[((index >> height) ^ 1) - start]
+        };
+        self.levels.iter().enumerate().map(sibling).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Any `data_chunks` chunks give the same answer, whatever the producer committed to.
 
 use bytes::Bytes;
-use lattice_erasure::{Chunk, Code, Encoding, Error, ProvenChunk, RebuildError};
+use lattice_erasure::{Chunk, ChunkRun, Code, Encoding, Error, ProvenChunk, RebuildError};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -168,4 +168,37 @@ fn an_altered_chunk_is_not_proven() {
     assert_eq!(prove(|c| c.proof[3][0] ^= 1), Err(Error::Proof));
     assert_eq!(prove(|c| c.proof.truncate(7)), Err(Error::Proof));
     assert_eq!(prove(|c| c.proof.resize(1_000, [0; 32])), Err(Error::Proof));
+}
+
+#[test]
+fn a_run_proves_just_what_its_chunks_prove_one_by_one_and_nothing_that_is_altered() {
+    for (size, len) in [(1, 10), (4, 100), (7, 9000), (151, 70_000), (600, 300_000)] {
+        let (code, rng) = (code_for(size), &mut ChaCha8Rng::seed_from_u64(1));
+        let encoding = code.encode(&bundle(len));
+        let (root, all) = (encoding.root(), proven(code, &encoding, len));
+        for _ in 0..60 {
+            let start = rng.next_u32() as usize % size;
+            let indices = start..start + 1 + rng.next_u32() as usize % (size - start);
+            let prove = |run: &ChunkRun| code.prove_run(&root, len, indices.clone(), run);
+            let run = encoding.run(indices.clone());
+            assert_eq!(prove(&run).unwrap(), all[indices.clone()]);
+
+            let mut data = run.data.to_vec();
+            data[rng.next_u32() as usize % run.data.len()] ^= 1;
+            assert_eq!(prove(&ChunkRun { data: data.into(), ..run.clone() }), Err(Error::Proof));
+            let short = ChunkRun { data: run.data.slice(code.chunk_len(len)..), ..run.clone() };
+            assert_eq!(prove(&short), Err(Error::Length));
+            assert_eq!(prove(&ChunkRun { first: run.first + 1, ..run.clone() }), Err(Error::Index));
+            let mut longer = run.clone();
+            longer.proof.push([0; 32]);
+            assert_eq!(prove(&longer), Err(Error::Proof));
+            for nth in 0..run.proof.len() {
+                let [mut altered, mut shorter] = [run.clone(), run.clone()];
+                altered.proof[nth][0] ^= 1;
+                shorter.proof.remove(nth);
+                assert!(prove(&altered).is_err() && prove(&shorter).is_err());
+            }
+        }
+        assert_eq!(code.prove_run(&root, len, 0..0, &ChunkRun::default()), Err(Error::Index));
+    }
 }

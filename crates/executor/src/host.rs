@@ -7,11 +7,16 @@ pub use mail::uses_mail;
 use crate::mail::Desk;
 use crate::prices::{self, HostPrice};
 use crate::{Invalid, Trap, crypto};
+use lattice_rules_sdk::curves::{self, Operation};
 
 /// The module that they are imported from.
 pub const HOST_MODULE: &str = "lattice";
 /// A longer input traps. The largest bundle fits.
 const MAX_INPUT_BYTES: u32 = 12 << 20;
+/// Nothing interrupts a call, and this much takes a second or two. Ethereum's largest call fits.
+const MAX_CURVE_INPUT_BYTES: u32 = 512 << 10;
+/// The library holds 21 kB for each pair of 192 bytes, beside the module's memory. Ethereum's largest call has 491.
+const MAX_BN254_PAIRING_BYTES: u32 = 512 * 192;
 /// A reason goes into logs and answers, so the rest is cut off.
 const MAX_REASON_BYTES: u32 = 200;
 const OUTSIDE: Invalid = Invalid::Trap(Trap::Memory);
@@ -26,7 +31,7 @@ pub struct HostFunction {
 }
 
 /// All of them. `chains/README.md` describes each.
-pub static HOST_FUNCTIONS: [HostFunction; 10] = [
+pub static HOST_FUNCTIONS: [HostFunction; 11] = [
     HostFunction {
         name: "blake3",
         arity: (3, 0),
@@ -44,6 +49,7 @@ pub static HOST_FUNCTIONS: [HostFunction; 10] = [
     },
     HostFunction { name: "ed25519_verify", arity: (4, 1), work: ed25519_verify },
     HostFunction { name: "secp256k1_recover", arity: (3, 1), work: secp256k1_recover },
+    HostFunction { name: "curve", arity: (4, 1), work: curve },
     HostFunction { name: "reject", arity: (2, 0), work: reject },
     mail::SEND,
     mail::RECEIVE,
@@ -113,6 +119,22 @@ fn secp256k1_recover(
     let key = crypto::secp256k1_recover(&hash, &signature);
     *array(memory, output)? = key.unwrap_or([0; 64]);
     Ok(key.is_some().into())
+}
+
+fn curve(call: &mut Call<'_>, [operation, input, len, output]: [u32; 4]) -> Result<u32, Invalid> {
+    let operation = *Operation::ALL.get(operation as usize).ok_or(OUTSIDE)?;
+    let is_bulky = operation == Operation::Bn254Pairing;
+    if len > if is_bulky { MAX_BN254_PAIRING_BYTES } else { MAX_CURVE_INPUT_BYTES } {
+        return Err(OUTSIDE);
+    }
+    let memory = call.pay(prices::curve(operation), len)?;
+    let result = curves::compute(operation, bytes(memory, input, len)?);
+    let place = memory.get_mut(output as usize..);
+    let place = place.and_then(|rest| rest.get_mut(..operation.output_bytes())).ok_or(OUTSIDE)?;
+    if let Some(result) = &result {
+        place.copy_from_slice(result);
+    }
+    Ok(result.is_some().into())
 }
 
 /// It ends the run, so it needs no price. The reason must not steer a terminal, or forge a log's line.

@@ -5,6 +5,7 @@
 //!
 //! The prices aim at the worst that the work can take, as the two examples measure it.
 
+use lattice_rules_sdk::curves::Operation;
 use wasmparser::Operator;
 
 /// The price of a host function.
@@ -22,6 +23,25 @@ pub(crate) const KECCAK256: HostPrice = HostPrice { call: 400, byte: 2 };
 pub(crate) const ED25519_VERIFY: HostPrice = HostPrice { call: 30_000, byte: 2 };
 pub(crate) const SECP256K1_RECOVER: HostPrice = HostPrice { call: 30_000, byte: 0 };
 pub(crate) const MAIL: HostPrice = HostPrice { call: 1000, byte: 1 };
+
+pub(crate) fn curve(operation: Operation) -> HostPrice {
+    use Operation::*;
+    let (call, byte) = match operation {
+        P256Verify => (45_000, 0),
+        Bn254Add => (3_000, 0),
+        Bn254Mul => (80_000, 0),
+        Bn254Pairing => (400_000, 1_700),
+        BlsG1Add => (3_000, 0),
+        BlsG2Add => (4_000, 0),
+        BlsG1Sum => (30_000, 650),
+        BlsG2Sum => (60_000, 700),
+        BlsPairing => (300_000, 750),
+        BlsMapToG1 => (40_000, 0),
+        BlsMapToG2 => (160_000, 0),
+        KzgVerify => (950_000, 0),
+    };
+    HostPrice { call, byte }
+}
 
 /// What a load that [can hold up another](crate::chase) costs beyond an ordinary one.
 pub(crate) const CHASED_LOAD: u64 = 44;

@@ -14,6 +14,7 @@ fn prepare(body: &str, limits: Limits) -> Program {
             (import "lattice" "keccak256" (func $keccak256 (param i32 i32 i32)))
             (import "lattice" "ed25519_verify" (func $verify (param i32 i32 i32 i32) (result i32)))
             (import "lattice" "secp256k1_recover" (func $recover (param i32 i32 i32) (result i32)))
+            (import "lattice" "curve" (func $curve (param i32 i32 i32 i32) (result i32)))
             (import "lattice" "reject" (func $reject (param i32 i32)))
             (memory (export "memory") 200) (table funcref (elem $keccak256))
             (func (export "alloc") (param i32) (result i32) (i32.const {AT}))
@@ -107,6 +108,47 @@ fn a_secp256k1_key_is_recovered_or_else_the_answer_is_zero() {
     }
 }
 
+/// As much of the output as the head has room for.
+fn curve(operation: u32, input: &[u8]) -> Option<[u8; 31]> {
+    let body = format!(
+        "(i32.store8 (i32.const 0)
+           (call $curve (i32.const {operation}) (local.get $at) (local.get $len) (i32.const 1)))"
+    );
+    let [done, output @ ..] = head_and_fuel(&body, input).0;
+    (done == 1).then_some(output)
+}
+
+#[test]
+fn points_are_added_and_multiplied_and_bad_ones_are_refused() {
+    let word = |number: u8| [&[0; 31][..], &[number]].concat();
+    let generator = [word(1), word(2)].concat();
+    let twice = curve(1, &generator.repeat(2)).unwrap();
+    assert_eq!(
+        hex::encode(twice),
+        "030644e72e131a029b85045b68181585d97816a916871ca8d3c208c16d87cf"
+    );
+    assert_eq!(curve(2, &[&generator[..], &word(2)].concat()), Some(twice));
+    assert_eq!(curve(1, &word(1).repeat(4)), None, "it is off the curve");
+    assert_eq!(curve(1, &[&generator.repeat(2)[..], &[0]].concat()), None, "it is too long");
+}
+
+#[test]
+fn every_curve_operation_takes_any_input_without_a_panic_and_for_a_price() {
+    // Zeros are the point at infinity. They are no key, and no compressed point.
+    let lengths = [160, 128, 96, 192, 192, 384, 128, 224, 288, 48, 96, 160];
+    for (operation, len) in (0..).zip(lengths) {
+        assert_eq!(curve(operation, &vec![0; len]).is_some(), !matches!(operation, 0 | 11));
+        for input in [vec![0; len - 1], vec![0; len + 1], vec![255; len]] {
+            assert_eq!(curve(operation, &input), None, "{operation} of {}", input.len());
+        }
+        assert_eq!(curve(operation, &[]).is_some(), matches!(operation, 3 | 6 | 7 | 8));
+    }
+    let pairing =
+        "(drop (call $curve (i32.const 8) (local.get $at) (local.get $len) (i32.const 0)))";
+    let fuel = |pairs: usize| head_and_fuel(pairing, &vec![255; 288 * pairs]).1;
+    assert!(fuel(2) - fuel(1) > 100_000, "a refused input is paid for too");
+}
+
 #[test]
 fn a_place_outside_memory_or_too_long_an_input_traps() {
     let end = 200 << 16;
@@ -115,6 +157,8 @@ fn a_place_outside_memory_or_too_long_an_input_traps() {
         run(&format!("(block (call ${name} {arguments}) (br 0))"), b"", LIMITS)
     };
     assert!(matches!(call("sha256", &[0, 12 << 20, end - 32]), Outcome::Head { .. }));
+    assert!(matches!(call("curve", &[3, 0, 96 << 10, 0]), Outcome::Head { .. }));
+    assert!(matches!(call("curve", &[8, 0, 512 << 10, 0]), Outcome::Head { .. }));
     for outcome in [
         call("sha256", &[0, (12 << 20) + 1, 0]),
         call("sha256", &[end, 1, 0]),
@@ -125,6 +169,12 @@ fn a_place_outside_memory_or_too_long_an_input_traps() {
         call("verify", &[0, 0, end, 1]),
         call("recover", &[0, end - 64, 0]),
         call("recover", &[0, 0, end - 63]),
+        call("curve", &[12, 0, 0, 0]),
+        call("curve", &[1, end - 127, 128, 0]),
+        call("curve", &[1, 0, 128, end - 63]),
+        call("curve", &[3, 0, (512 << 10) + 1, 0]),
+        call("curve", &[3, 0, (96 << 10) + 1, 0]),
+        call("curve", &[8, 0, (512 << 10) + 1, 0]),
     ] {
         assert!(matches!(outcome, Outcome::Invalid(Invalid::Trap(_))), "{outcome:?}");
     }

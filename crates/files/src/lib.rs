@@ -11,6 +11,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
+    time::{Duration, Instant},
 };
 use tempfile::NamedTempFile;
 
@@ -48,6 +49,20 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Locks `file`, and waits so long for its holder. A process that was just killed keeps its locks until its last
+/// write has ended, and a child has its parent's until its own program begins.
+pub fn lock(file: &File, patience: Duration) -> Result<(), fs::TryLockError> {
+    let began = Instant::now();
+    loop {
+        match file.try_lock() {
+            Err(fs::TryLockError::WouldBlock) if began.elapsed() < patience => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            locked => return locked,
+        }
+    }
 }
 
 /// Makes the names in `folder` durable, and the absence of those that were removed.

@@ -83,7 +83,8 @@ impl Gateway {
             client.memory().send_modify(|it| _ = it.note_quick(&shared.chain, proof.header.tip()));
         }
         let guard = Guard::recall(&client, &home, &shared.chain, own).await;
-        let questions = Questions::new(client.apart());
+        // Only readers wait for the ruling on a block that may have a quick proof.
+        let (questions, client) = (Questions::new(client.apart()), client.by_rulings());
         Arc::new(Self { client, questions, guard, home, next: Default::default(), shared })
     }
 

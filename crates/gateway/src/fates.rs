@@ -222,7 +222,7 @@ impl Gateway {
         }
         match self.questions.client.hasty().held_header(id).await {
             Ok(header) => Ok(Some(BlockStatus::new(&header, Stage::Received))),
-            Err(_) => if_known(self.questions.client.block(id).await),
+            Err(_) => if_known(self.questions.client.by_rulings().block(id).await),
         }
     }
 }

@@ -18,6 +18,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -166,7 +167,7 @@ pub(super) fn lock(root: &Path) -> Result<File, DiskError> {
     let path = root.join("owner");
     let opened = File::options().read(true).append(true).create(true).open(&path);
     let file = opened.map_err(at(&path))?;
-    file.try_lock().map_err(|error| match error {
+    lattice_files::lock(&file, Duration::from_secs(2)).map_err(|error| match error {
         TryLockError::WouldBlock => DiskError::Locked(root.to_owned()),
         TryLockError::Error(error) => at(&path)(error),
     })?;

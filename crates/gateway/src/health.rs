@@ -14,20 +14,23 @@ const LOG_PAUSE: Duration = Duration::from_secs(10);
 impl Gateway {
     /// Why no new block can be taken now, whatever the chain's terms are.
     pub(super) fn is_synced(&self, state: &State) -> Result<(), Problem> {
-        if state.disk_faults > 0 || state.unwritten.is_some() {
-            return Err(disk_fails());
-        }
-        state.core.readiness(self.now_ms()).and_then(|()| self.inheritance.readiness())
+        Code::NotSynced.for_each_of(self.hindrances(state))
+    }
+
+    fn hindrances(&self, state: &State) -> impl Iterator<Item = Problem> {
+        let disk = (state.disk_faults > 0 || state.unwritten.is_some()).then(disk_fails);
+        let inherited = self.inheritance.readiness().err();
+        disk.into_iter().chain(state.core.hindrances(self.now_ms())).chain(inherited)
     }
 
     /// Why every post would be refused now, if it would. A full queue does not count: a post's 429
     /// tells when it will have room.
     pub(super) fn can_post(&self, state: &State) -> Result<(), Problem> {
-        if let Some(why) = lattice_client::workers::fault() {
-            return Err(Code::Unavailable.because(format!("the gateway can run no rules: {why}")));
-        }
-        self.client.unless_contradicted()?;
-        self.is_synced(state).and(self.bar(state).map_or(Ok(()), Err))
+        let contradiction = self.client.unless_contradicted().err().map(Problem::from);
+        let workers = lattice_client::workers::fault()
+            .map(|why| Code::Unavailable.because(format!("the gateway can run no rules: {why}")));
+        let gravest = contradiction.into_iter().chain(workers);
+        Code::NotSynced.for_each_of(gravest.chain(self.hindrances(state)).chain(self.bar(state)))
     }
 
     fn bar(&self, state: &State) -> Option<Problem> {

@@ -4,7 +4,7 @@
 //! says it only of a number above a final tip that is proven current just then. A stream of events only
 //! asks again, and is spared that.
 
-use super::{Gateway, State, questions::Care};
+use super::{Gateway, State, questions::Care, quick::RULING_TIME};
 use lattice_client::Error;
 use lattice_http::{Code, Problem, wire::BlockStatus};
 use lattice_producer::{Answer, Ask, Event};
@@ -103,7 +103,14 @@ impl Gateway {
         if self.questions.chain(name, care).await?.finalized.number < number {
             return Err(not_final(number));
         }
-        fetch().await.map_err(as_due)
+        match fetch().await {
+            // It may be final by a quick proof that has come meanwhile.
+            Err(problem) if problem.code == Code::NotFinal => {
+                let ruling = timeout(RULING_TIME, self.questions.wait_final_block(name, number));
+                ruling.await.map(|it| self.noted(it)).map_err(|_| as_due(problem))
+            }
+            answer => answer,
+        }
     }
 
     /// The answer for a block whose proof was not found by its id.

@@ -22,6 +22,7 @@ const STATUS_TIME_EACH: Duration = Duration::from_millis(3);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Care {
     Current,
+    Ruled,
     Polling,
     Hasty,
 }
@@ -62,6 +63,7 @@ impl Questions {
     fn with(&self, care: Care) -> Client {
         match care {
             Care::Current => self.client.clone(),
+            Care::Ruled => self.client.by_rulings(),
             Care::Polling => self.client.polling(),
             Care::Hasty => self.client.hasty(),
         }

@@ -2,14 +2,14 @@
 
 use crate::{Gateway, State};
 use lattice_http::{
-    server::Reads,
+    server::{Reads, Subject},
     wire::{BlockStatus, Stage},
 };
 use lattice_protocol::{AnyProof, BlockId, QuickProof};
 use std::time::Duration;
 
 /// How long a reader waits for a ruling that is certain to come.
-const RULING_TIME: Duration = Duration::from_secs(5);
+pub(super) const RULING_TIME: Duration = Duration::from_secs(5);
 
 impl State {
     /// As [`Self::is_before`], for whoever takes a quick proof.
@@ -34,10 +34,19 @@ impl Gateway {
     }
 
     /// It never ends for a block that gets none.
-    pub(super) async fn wait_quick_proof(&self, id: BlockId) -> QuickProof {
+    pub(super) async fn wait_quick_proof(&self, subject: Subject<'_>) -> QuickProof {
+        let subject = match subject {
+            Subject::Block(id) => Subject::Block(self.present_id(id)),
+            other => other,
+        };
+        let is_it = |(block, proof): &(BlockId, &QuickProof)| match subject {
+            Subject::Block(id) => id == *block,
+            Subject::Number(chain, number) => (chain, number) == (&self.chain, proof.header.number),
+            _ => false,
+        };
         let mut found = None;
         let has_come = |state: &State| {
-            found = state.core.quick_proof(id).cloned();
+            found = state.core.quick_proofs().find(is_it).map(|it| it.1.clone());
             found.is_some()
         };
         self.until(Duration::MAX, has_come).await;
@@ -49,7 +58,7 @@ impl Gateway {
         (block.stage == Stage::Final).then_some(())?;
         tokio::select! {
             biased;
-            quick = self.wait_quick_proof(block.id) => Some(AnyProof::Quick(quick)),
+            quick = self.wait_quick_proof(Subject::Block(block.id)) => Some(AnyProof::Quick(quick)),
             ruled = self.ruling(block.id, Duration::ZERO) => ruled.ok().map(AnyProof::Ruled),
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use lattice_http::{
     Problem,
-    server::{Caller, Hint, Reads},
+    server::{Caller, Hint, Reads, Subject},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use lattice_protocol::{
@@ -34,7 +34,15 @@ impl Reads for Newest {
         let read = |it: Arc<Gateway>| async move {
             let (id, as_final) = (it.present_id(id), |it| BlockStatus::new(&it, Stage::Final));
             let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
-            let status = it.or_told(kept, it.block(id, until, wait, hint)).await?;
+            let (is_recent, told) =
+                (it.state.borrow().proof(id).is_some(), it.block(id, until, wait, hint));
+            let status = match kept {
+                // The network has the timeline of such a block, unless its chain has been slow for a day.
+                Ok(Some(kept)) if is_recent => told
+                    .await
+                    .or_else(|no| if no.code.is_passing() { Err(no) } else { Ok(kept) })?,
+                kept => it.or_told(kept, told).await?,
+            };
             Ok::<_, Problem>(
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
             )
@@ -58,8 +66,8 @@ impl Reads for Newest {
         self.0.across(read).await
     }
 
-    async fn quick_proof(&self, id: BlockId) -> QuickProof {
-        self.0.across(|it| async move { it.wait_quick_proof(it.present_id(id)).await }).await
+    async fn quick_proof(&self, subject: Subject<'_>) -> QuickProof {
+        self.0.across(|it| async move { it.wait_quick_proof(subject).await }).await
     }
 
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem> {

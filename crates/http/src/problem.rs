@@ -105,6 +105,17 @@ impl Code {
         matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }
 
+    /// One problem that names each of the `causes` once, in their order, if there is any.
+    pub fn for_each_of(self, causes: impl IntoIterator<Item = Problem>) -> Result<(), Problem> {
+        let mut details = Vec::new();
+        for Problem { detail, .. } in causes {
+            if !details.contains(&detail) {
+                details.push(detail);
+            }
+        }
+        if details.is_empty() { Ok(()) } else { Err(self.because(details.join(". Also, "))) }
+    }
+
     pub fn because(self, detail: impl fmt::Display) -> Problem {
         let name = serde_json::to_value(self).unwrap_or_default();
         let name = name.as_str().unwrap_or_default();

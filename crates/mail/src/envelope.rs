@@ -1,13 +1,13 @@
 //! R21: the front of a bundle with mail. Anybody can read it, without running the sender's rules.
 
-use crate::{Finality, Flaw, Letter, Mailbox};
+use crate::{Finality, Flaw, Full, Ledger, Letter, Mailbox, Source};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{
     ChainName, Header, MAX_NEW_RECEIVERS, MAX_RECEIVERS, Mail, PartCount, encode, read_at_most,
 };
 use lattice_rules_sdk::mail::{self as rules, Desk, Inbox, MAX_SENT_TO_ONE, Message, Outbox};
-use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, io, num::NonZeroU32, ops::Range, time::Duration};
 
 const _: () = assert!(
     MAX_RECEIVERS == rules::MAX_RECEIVERS && MAX_NEW_RECEIVERS == rules::MAX_NEW_RECEIVERS,
@@ -18,9 +18,14 @@ pub const MAX_LETTERS: usize = 128;
 /// The messages of all of a block's letters.
 pub const MAX_TAKEN: usize = 32_768;
 
+pub const MAX_RECEIPTS: usize = 32;
+
 /// Lets a gateway tell a prepared bundle from a body. Validators go by the header. The byte after it
-/// is the envelope's [`Leeway`].
+/// has the envelope's [`Leeway`], and [`COUNTS`].
 const MARK: [u8; 15] = *b"\0lattice mail 1";
+/// The block's messages go into the ledger, and the envelope ends with its receipts. A block that sends
+/// nothing does without it, as those of earlier releases did.
+const COUNTS: u8 = 4;
 
 /// What a producer has left to its gateway, so that the same body in an envelope that differs only
 /// there can stand for this one. No rule reads it.
@@ -31,14 +36,27 @@ pub struct Leeway {
 }
 
 impl Leeway {
-    fn mark(self) -> ([u8; 15], u8) {
-        (MARK, u8::from(self.time) | u8::from(self.take) << 1)
+    fn bits(self) -> u8 {
+        u8::from(self.time) | u8::from(self.take) << 1
     }
 
-    /// That of a bundle, and what follows its mark.
-    fn of(bundle: &[u8]) -> Option<(Self, &[u8])> {
-        let (&bits, rest) = bundle.strip_prefix(&MARK)?.split_first().filter(|it| *it.0 < 4)?;
-        Some((Self { time: bits & 1 != 0, take: bits & 2 != 0 }, rest))
+    fn of(bits: u8) -> Self {
+        Self { time: bits & 1 != 0, take: bits & 2 != 0 }
+    }
+}
+
+/// The byte after a bundle's mark, and what follows.
+fn marked(bundle: &[u8]) -> Option<(u8, &[u8])> {
+    let (&bits, rest) = bundle.strip_prefix(&MARK)?.split_first()?;
+    (bits < 2 * COUNTS).then_some((bits, rest))
+}
+
+/// It is written without a tag.
+struct IfSome<'a, T>(&'a Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for IfSome<'_, T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.as_ref().map_or(Ok(()), |value| value.serialize(writer))
     }
 }
 
@@ -46,6 +64,7 @@ impl Leeway {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub bytes: usize,
+    /// With the receipts.
     pub letters: usize,
     /// Taken or sent.
     pub messages: usize,
@@ -99,19 +118,24 @@ pub struct Envelope {
     deeds: Deeds,
     #[borsh(skip)]
     pub leeway: Leeway,
+    /// `None` unless it [`COUNTS`]. The rules do not see them.
+    #[borsh(skip)]
+    receipts: Option<Vec<Source>>,
 }
 
 impl Envelope {
     /// For a block whose rules have yet to run.
     pub fn new(mailbox: Mailbox, time_ms: u64, mut letters: Vec<Letter>) -> Self {
         letters.sort_by(|one, other| one.sender().cmp(other.sender()));
-        Self { mailbox, time_ms, letters, deeds: Deeds::default(), leeway: Leeway::default() }
+        let (deeds, leeway, receipts) = Default::default();
+        Self { mailbox, time_ms, letters, deeds, leeway, receipts }
     }
 
     /// Records what the rules have done. An empty letter goes, unless they needed it.
     pub fn record(&mut self, outbox: Outbox) {
         self.deeds = outbox.into();
         let Deeds { sent, skipped, .. } = &self.deeds;
+        self.receipts = (!sent.is_empty()).then(Vec::new);
         self.letters.retain(|letter| {
             let from = letter.sender();
             let opens = sent.contains_key(from) && !self.mailbox.rows.contains_key(from);
@@ -119,12 +143,55 @@ impl Envelope {
         });
     }
 
+    /// If what it sends has no room, it takes as few of the `known` receipts as make room.
+    pub fn make_room(&mut self, known: impl FnOnce(&Ledger) -> Vec<Source>) {
+        let Ok(Mailbox { mut ledger, .. }) = self.next_mailbox() else { return };
+        if ledger.vet(self.receivers()).is_ok() {
+            return;
+        }
+        let mut known = known(&self.mailbox.ledger);
+        known.sort_by_cached_key(|receipt| Reverse(ledger.frees(receipt)));
+        for receipt in known.into_iter().take(MAX_RECEIPTS) {
+            if ledger.vet(self.receivers()).is_err() && ledger.frees(&receipt) > 0 {
+                ledger.note(&receipt);
+                self.receipts.get_or_insert_default().push(receipt);
+            }
+        }
+    }
+
+    fn receipts(&self) -> &[Source] {
+        self.receipts.as_deref().unwrap_or_default()
+    }
+
+    /// Whether it sends messages as an earlier release did, which no ledger counts.
+    pub fn is_uncounted(&self) -> bool {
+        self.receipts.is_none() && self.receivers().next().is_some()
+    }
+
+    /// How many letters and receipts it has.
+    pub fn proofs(&self) -> usize {
+        self.letters.len() + self.receipts().len()
+    }
+
     pub fn verify(
         &self,
         validator_set: &lattice_protocol::ValidatorSet,
         to: &ChainName,
     ) -> Result<(), Flaw> {
-        self.letters.iter().try_for_each(|letter| letter.verify(validator_set, to))
+        self.verify_some(validator_set, to, 0..self.proofs())
+    }
+
+    /// Those of its [proofs](Self::proofs) that have these places.
+    pub fn verify_some(
+        &self,
+        validator_set: &lattice_protocol::ValidatorSet,
+        to: &ChainName,
+        mut places: Range<usize>,
+    ) -> Result<(), Flaw> {
+        places.try_for_each(|place| match self.letters.get(place) {
+            Some(letter) => letter.verify(validator_set, to),
+            None => self.receipts()[place - self.letters.len()].verify(validator_set, to),
+        })
     }
 
     pub fn agrees_with(&self, outbox: Outbox) -> Result<(), Flaw> {
@@ -133,11 +200,16 @@ impl Envelope {
 
     /// The bundle.
     pub fn before(&self, body: &[u8]) -> Bytes {
-        [&encode(&(self.leeway.mark(), self)), body].concat().into()
+        [&encode(&self.front()), body].concat().into()
+    }
+
+    fn front(&self) -> impl BorshSerialize {
+        let bits = self.leeway.bits() | if self.receipts.is_some() { COUNTS } else { 0 };
+        (MARK, bits, self, IfSome(&self.receipts))
     }
 
     pub fn is_before(bundle: &[u8]) -> bool {
-        Leeway::of(bundle).is_some()
+        marked(bundle).is_some()
     }
 
     fn taken(&self) -> usize {
@@ -146,8 +218,8 @@ impl Envelope {
 
     pub fn cost(&self) -> Cost {
         Cost {
-            bytes: borsh::object_length(&(self.leeway.mark(), self)).expect("it is in memory"),
-            letters: self.letters.len(),
+            bytes: borsh::object_length(&self.front()).expect("it is in memory"),
+            letters: self.proofs(),
             messages: self.taken() + self.deeds.sent.values().map(|all| all.0.len()).sum::<usize>(),
         }
     }
@@ -197,11 +269,18 @@ impl Envelope {
             let row = rows.entry(from.clone()).or_default();
             row.received = row.received.max(*count);
         }
+        let mut ledger = self.mailbox.ledger.clone();
+        self.receipts().iter().for_each(|receipt| ledger.note(receipt));
         for (to, Payloads(payloads)) in &self.deeds.sent {
             let log = &mut rows.entry(to.clone()).or_default().sent;
-            payloads.iter().for_each(|payload| log.push(payload));
+            for payload in payloads {
+                log.push(payload);
+                if self.receipts.is_some() {
+                    ledger.add(to, log.count(), payload.len());
+                }
+            }
         }
-        Ok(Mailbox { time_ms: self.time_ms, rows })
+        Ok(Mailbox { time_ms: self.time_ms, rows, ledger })
     }
 
     pub fn receivers(&self) -> impl Iterator<Item = &ChainName> {
@@ -238,9 +317,13 @@ impl Opened {
 
     /// Nothing is hashed before it is paid for.
     fn within(bundle: &Bytes, limit: u64) -> Result<Self, Flaw> {
-        let (leeway, mut rest) = Leeway::of(bundle).ok_or(Flaw::Malformed)?;
+        let (bits, mut rest) = marked(bundle).ok_or(Flaw::Malformed)?;
         let mut envelope = Envelope::deserialize(&mut rest).map_err(|_| Flaw::Malformed)?;
-        envelope.leeway = leeway;
+        envelope.leeway = Leeway::of(bits);
+        if bits & COUNTS != 0 {
+            let receipts = read_at_most::<MAX_RECEIPTS, _, _>(&mut rest);
+            envelope.receipts = Some(receipts.map_err(|_| Flaw::Malformed)?);
+        }
         let cost = envelope.cost().fuel();
         if cost > limit {
             return Err(Flaw::Fuel { cost, limit });
@@ -267,19 +350,27 @@ impl Opened {
             return Err(Flaw::Parts);
         }
         let opened = Self::within(bundle, fuel_limit)?;
+        opened.vet_room()?;
         (header.mail.as_deref() == Some(&opened.mail())).then_some(opened).ok_or(Flaw::Header)
+    }
+
+    /// Whether its ledger has room for what it sends.
+    pub fn vet_room(&self) -> Result<(), Full> {
+        let counted = self.envelope.receivers().filter(|_| !self.envelope.is_uncounted());
+        self.mailbox.ledger.vet(counted)
     }
 
     /// What its header must say.
     pub fn mail(&self) -> Mail {
         let Envelope { mailbox: parent, time_ms, letters, deeds, .. } = &self.envelope;
+        let sources = letters.iter().map(|letter| &letter.source).chain(self.envelope.receipts());
         Mail {
             parent_mailbox: parent.root(),
             mailbox: self.mailbox.root(),
             body: Mail::hash_of(&self.body),
             time_ms: *time_ms,
             until_ms: deeds.max_age_ms.map(|age_ms| time_ms.saturating_add(age_ms.get().into())),
-            epoch: letters.iter().map(|letter| letter.source.finality.epoch).min(),
+            epoch: sources.map(|source| source.finality.epoch).min(),
             opens: self.envelope.opens().cloned().collect(),
             to: self.envelope.receivers().map(ChainName::tag).collect(),
         }

@@ -28,6 +28,19 @@ impl Source {
         self.row.sent.count()
     }
 
+    /// Whose block it is.
+    pub fn chain(&self) -> &ChainName {
+        &self.finality.header().chain
+    }
+
+    /// Whether a final block has this row for `to`.
+    pub fn verify(&self, validator_set: &ValidatorSet, to: &ChainName) -> Result<(), Flaw> {
+        if !self.is_for(to) {
+            return Err(Flaw::Forged(self.chain().clone()));
+        }
+        Ok(self.finality.verify(validator_set)?)
+    }
+
     pub fn is_for(&self, to: &ChainName) -> bool {
         let rows = climb(self.row.leaf(to), self.index as usize, &self.path);
         let both = self.finality.header().mail.as_ref().zip(rows);
@@ -62,7 +75,7 @@ pub struct Lacks(pub u64);
 
 impl Letter {
     pub fn sender(&self) -> &ChainName {
-        &self.source.finality.header().chain
+        self.source.chain()
     }
 
     /// Those of its messages.
@@ -77,10 +90,10 @@ impl Letter {
         let rest = Vec::from_iter(subtrees(log.count()..self.source.sent()));
         let is_whole = rest.len() == self.after.len();
         rest.into_iter().zip(&self.after).for_each(|(subtree, root)| log.append(subtree, *root));
-        if !is_whole || log != self.source.row.sent || !self.source.is_for(to) {
+        if !is_whole || log != self.source.row.sent {
             return Err(Flaw::Forged(self.sender().clone()));
         }
-        Ok(self.source.finality.verify(validator_set)?)
+        self.source.verify(validator_set, to)
     }
 
     /// The messages with these `numbers` under `source`, from other letters of the same pair.

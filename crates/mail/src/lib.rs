@@ -6,13 +6,14 @@
 //!
 //! A producer keeps one sender's letters in a [`Pile`], and makes an [`Offer`] of them for a block.
 //! A few validators keep a sender's untaken messages in a [`Depot`], with a [`Backlog`] for each receiver.
-//! Its producer sends only what has [`Room`] there.
+//! It may send only what has [`Room`] there, which its mailbox counts in a [`Ledger`].
 
 mod backlog;
 mod depot;
 mod envelope;
 mod finality;
 mod known;
+mod ledger;
 mod letter;
 mod log;
 mod mailbox;
@@ -25,8 +26,9 @@ mod spares;
 
 pub use backlog::Backlog;
 pub use depot::{Depot, Firm, keepers};
-pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
+pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_RECEIPTS, MAX_TAKEN, Opened};
 pub use finality::Finality;
+pub use ledger::Ledger;
 pub use letter::{Cursor, Lacks, Letter, MAX_IN_A_LETTER, Source};
 pub use log::Log;
 pub use mailbox::{Mailbox, Row};
@@ -66,4 +68,10 @@ pub enum Flaw {
     Forged(ChainName),
     #[error("the rules send, skip or allow something else than the envelope says")]
     Outbox,
+    #[error(transparent)]
+    Full(#[from] Full),
+    #[error(
+        "the envelope is of an earlier release, and does not count its messages; prepare it again"
+    )]
+    Uncounted,
 }

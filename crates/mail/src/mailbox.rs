@@ -1,12 +1,17 @@
 //! What a chain has sent and received. It lies outside the head, so no rules can reset it.
 
-use crate::{Finality, Log, Source};
+use crate::{Finality, Ledger, Log, Source};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainName, Digest, merkle::Tree, read_at_most};
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+};
 
 /// Every row is a registered chain's, and a network has no more.
-const MOST_ROWS: usize = 1024;
+pub(crate) const MOST_ROWS: usize = 1024;
+/// In the number of rows, it says that a ledger follows them. Earlier releases had none.
+const HAS_LEDGER: u32 = 1 << 31;
 
 /// All between a chain and one peer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,17 +28,41 @@ impl Row {
 }
 
 /// The default is that of a chain which has had no block with mail.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Mailbox {
     /// The time of its block.
     pub time_ms: u64,
-    #[borsh(deserialize_with = "read_at_most::<MOST_ROWS, _, _>")]
     pub rows: BTreeMap<ChainName, Row>,
+    pub ledger: Ledger,
+}
+
+impl BorshSerialize for Mailbox {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let ledger = Some(&self.ledger).filter(|it| !it.is_empty());
+        let count = self.rows.len() as u32 | ledger.map_or(0, |_| HAS_LEDGER);
+        (self.time_ms, count).serialize(writer)?;
+        self.rows.iter().try_for_each(|row| row.serialize(writer))?;
+        ledger.map_or(Ok(()), |ledger| ledger.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Mailbox {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (time_ms, count) = <(u64, u32)>::deserialize_reader(reader)?;
+        let (has_ledger, count) = (count & HAS_LEDGER != 0, (count & !HAS_LEDGER).to_le_bytes());
+        let rows = read_at_most::<MOST_ROWS, _, _>(&mut count.as_slice().chain(&mut *reader))?;
+        let ledger =
+            if has_ledger { Ledger::deserialize_reader(reader)? } else { Ledger::default() };
+        if has_ledger && ledger.is_empty() {
+            return Err(io::Error::other("a ledger is empty"));
+        }
+        Ok(Self { time_ms, rows, ledger })
+    }
 }
 
 impl Mailbox {
     /// No encoding is longer: a row has a name, two counts, and a hash for each bit of one of them.
-    pub const MOST_BYTES: usize = MOST_ROWS * (128 + 64 * 32);
+    pub const MOST_BYTES: usize = MOST_ROWS * (128 + 64 * 32 + Ledger::MOST_ROW_BYTES);
 
     /// What headers have of it.
     pub fn root(&self) -> Digest {
@@ -48,7 +77,8 @@ impl Mailbox {
     }
 
     fn tree(&self) -> Tree {
-        Tree::new(self.rows.iter().map(|(peer, row)| row.leaf(peer)).collect())
+        let ledger = (!self.ledger.is_empty()).then(|| Digest::of("mailbox ledger", &self.ledger));
+        Tree::new(self.rows.iter().map(|(peer, row)| row.leaf(peer)).chain(ledger).collect())
     }
 
     pub fn received(&self, from: &ChainName) -> u64 {

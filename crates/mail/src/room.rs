@@ -1,6 +1,6 @@
 //! What a sender's untaken messages take of its keepers' room, as its producer must reckon it.
 //!
-//! A producer signs no block whose messages might not fit, so keepers never have to choose between two.
+//! The [`Ledger`](crate::Ledger) lacks what was sent under an earlier release, and this counts that too.
 //! It takes no keeper's word: a message counts as the largest until its size is known, and as untaken
 //! until its receiver's final mailbox counts it.
 
@@ -89,6 +89,21 @@ pub struct Full {
     others: u64,
 }
 
+impl Full {
+    /// Each receiver leaves as much free as it takes, so a dead one crowds out no other.
+    pub(crate) fn vet<'a>(
+        loads: &BTreeMap<ChainName, u64>,
+        receivers: impl Iterator<Item = &'a ChainName>,
+    ) -> Result<(), Self> {
+        let all = loads.values().fold(0_u64, |sum, load| sum.saturating_add(*load));
+        let own = receivers.filter_map(|to| Some((*loads.get(to)?, to))).max();
+        match own.filter(|(own, _)| all.saturating_add(*own) > ROOM_BYTES as u64) {
+            Some((own, to)) => Err(Self { to: to.clone(), own, others: all - own }),
+            None => Ok(()),
+        }
+    }
+}
+
 /// Of one sender.
 #[derive(Default)]
 pub struct Room(BTreeMap<ChainName, Pair>);
@@ -112,18 +127,11 @@ impl Room {
         loads
     }
 
-    /// Each receiver leaves as much free as it takes, so a dead one crowds out no other.
     pub fn vet(&mut self, block: &Opened) -> Result<(), Full> {
         if block.envelope.receivers().next().is_none() {
             return Ok(());
         }
-        let loads = self.loads(block);
-        let all = loads.values().fold(0_u64, |sum, load| sum.saturating_add(*load));
-        let own = block.envelope.receivers().filter_map(|to| Some((*loads.get(to)?, to))).max();
-        match own.filter(|(own, _)| all.saturating_add(*own) > ROOM_BYTES as u64) {
-            Some((own, to)) => Err(Full { to: to.clone(), own, others: all - own }),
-            None => Ok(()),
-        }
+        Full::vet(&self.loads(block), block.envelope.receivers())
     }
 
     /// The count must be that of a final block of `to`.

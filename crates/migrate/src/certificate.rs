@@ -34,7 +34,7 @@ fn put_number(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-fn message(old: &ValidatorSet, is_final: bool, proposal: &[u8]) -> Vec<u8> {
+pub(crate) fn message(old: &ValidatorSet, is_final: bool, proposal: &[u8]) -> Vec<u8> {
     let kind = if is_final { b"_FINALIZE" } else { b"_NOTARIZE" };
     let namespace = [&old.namespace()[..], kind].concat();
     [&[namespace.len() as u8], &namespace[..], proposal].concat()

@@ -4,10 +4,10 @@ use crate::{certificate::Certificate, replay};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockId, BlsSignature, Certified, ChainName, Closing, Digest, Header, Proof, QuickProof,
-    RelayHeader, Signers, ValidatorIndex, ValidatorSet, encode, format,
+    Arrival, BlockId, BlsSignature, Certified, ChainName, Closing, Digest, Header, Proof,
+    QuickProof, RelayHeader, Signers, ValidatorIndex, ValidatorSet, encode, format,
 };
-use lattice_relay::{Offence, ProvenOffence};
+use lattice_relay::{Offence, ProvenOffence, State};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -30,6 +30,8 @@ pub enum Item {
     Quick(Box<Header>, Signers, BlsSignature),
     /// From the record of a quick vote.
     Certified(Box<Certified>),
+    /// All that the epoch before has handed over.
+    Arrival(Box<Arrival>),
 }
 
 /// An epoch's hash, and one of its validators.
@@ -85,12 +87,14 @@ pub struct Evidence {
     pub quick: BTreeMap<BlockId, QuickProof>,
     /// Unchecked, since more relay blocks may yet make sense of them.
     pub certified: BTreeMap<Digest, Certified>,
+    /// It has every chain. Any other gives the same chains, and a genesis with another seal in its link.
+    pub arrival: Option<Arrival>,
 }
 
 impl Evidence {
     pub fn new(old: Arc<ValidatorSet>) -> Self {
         let (snapshot, certificates, blocks, proofs, proven, offences) = Default::default();
-        let (closing, quick, certified) = Default::default();
+        let (closing, quick, certified, arrival) = Default::default();
         Self {
             old,
             snapshot,
@@ -102,6 +106,7 @@ impl Evidence {
             closing,
             quick,
             certified,
+            arrival,
         }
     }
 
@@ -156,6 +161,10 @@ impl Evidence {
                 }
             }
             Item::Certified(it) => _ = self.certified.insert(Digest::of("certified", &it), *it),
+            Item::Arrival(it) if self.arrival.is_none() && self.is_whole(&it) => {
+                self.arrival = Some(*it)
+            }
+            Item::Arrival(_) => {}
             Item::Closing(successor, closing) => {
                 if self.closing.is_none() && closing.verify(&self.old, successor).is_ok() {
                     self.closing = Some((successor, closing));
@@ -163,6 +172,16 @@ impl Evidence {
             }
         }
         Ok(())
+    }
+
+    fn is_whole(&self, arrival: &Arrival) -> bool {
+        let settles = |mut state: State| {
+            state.settle_by(&self.old, arrival);
+            state.closing().is_some() && state.is_settled()
+        };
+        !self.old.is_old()
+            && arrival.is_for(&self.old)
+            && State::genesis(&self.old).is_ok_and(settles)
     }
 
     fn add_snapshot(&mut self, bytes: Bytes) -> anyhow::Result<()> {
@@ -207,10 +226,14 @@ impl Evidence {
     /// The fewest items that give the same successor, in an order in which they can be added.
     pub fn items(&self) -> Vec<Item> {
         let mut items = Vec::from_iter(self.snapshot.iter().map(|it| Item::Snapshot(it.1.clone())));
-        let (mut covered, mut has_finalization) = (BTreeSet::new(), false);
+        // The newest finalization may lack its blocks, and then covers no other (bug 2960).
+        let (mut covered, mut finalized) = (BTreeSet::new(), BTreeSet::new());
         for certificate in self.certificates.values().rev() {
-            if !covered.contains(&certificate.block) || certificate.is_final && !has_finalization {
-                has_finalization |= certificate.is_final;
+            let is_first_final = certificate.is_final && !finalized.contains(&certificate.block);
+            if is_first_final {
+                finalized.extend(self.ancestry(certificate.block).map(|it| it.header.digest()));
+            }
+            if is_first_final || !covered.contains(&certificate.block) {
                 items.push(Item::Certificate(certificate.bytes.clone()));
                 let ancestry = self.ancestry(certificate.block);
                 let new = ancestry.take_while(|it| covered.insert(it.header.digest()));
@@ -226,6 +249,7 @@ impl Evidence {
             let certified = self.certified(state).into_values().cloned();
             items.extend(certified.map(|it| Item::Certified(it.into())));
         }
+        items.extend(self.arrival.clone().map(|it| Item::Arrival(it.into())));
         items.extend(self.closing.clone().map(|(successor, it)| Item::Closing(successor, it)));
         items
     }

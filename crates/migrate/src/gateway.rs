@@ -109,8 +109,10 @@ pub fn move_gateway(
     lattice_gateway::found(&staged, network, &chain, &estate)?;
     // Today's gateway reads these as they are.
     copy_tree(&old.join("mail"), &staged.join("mail"))?;
-    if let Ok(note) = fs::read(old.join("archive-path")) {
-        files::replace(&staged.join("archive-path"), &note, files::PRIVATE)?;
+    for name in ["archive-path", "token"] {
+        if let Ok(bytes) = fs::read(old.join(name)) {
+            files::replace(&staged.join(name), &bytes, files::PRIVATE)?;
+        }
     }
     fs::rename(&staged, new).with_context(|| format!("cannot make {}", new.display()))?;
     files::sync(files::folder_of(new))?;

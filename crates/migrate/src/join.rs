@@ -6,8 +6,10 @@ use crate::{
     Account, Progress, Terms,
     disk::DataFolder,
     estate::Bequest,
-    exchange::Revivers,
+    evidence::Item,
+    exchange::{Exchange, Revivers},
     meeting::{Chosen, Meeting},
+    replay::Unsettled,
     reports::{Report, Reports, Stage},
 };
 use anyhow::{Context, ensure};
@@ -27,6 +29,7 @@ use std::{
 };
 
 const POLL: Duration = Duration::from_millis(100);
+const ASKING_TIME: Duration = Duration::from_secs(10);
 /// What is added to the configuration's name while the validator must not start.
 const SET_ASIDE: &str = "migrating";
 
@@ -111,9 +114,17 @@ impl Home {
         let mut meeting = Meeting::new((&roll, &keys), (shared, &self.notebook()), terms, own)?;
         let began = Instant::now();
         let seal = loop {
-            match meeting.step(began.elapsed())? {
-                Some(seal) => break seal,
-                None => progress.count(|| meeting.progress()),
+            match meeting.step(began.elapsed()) {
+                Ok(Some(seal)) => break seal,
+                Ok(None) => progress.count(|| meeting.progress()),
+                Err(why)
+                    if why.is::<Unsettled>() && meeting.exchange.evidence.arrival.is_none() =>
+                {
+                    progress.say("asking the epoch before for the chains that had not arrived");
+                    ask_for_chains(&mut meeting.exchange)?;
+                    ensure!(meeting.exchange.evidence.arrival.is_some(), why);
+                }
+                Err(why) => return Err(why),
             }
             std::thread::sleep(POLL);
         };
@@ -165,6 +176,13 @@ impl Home {
     pub fn withdraw(&self, old: Arc<ValidatorSet>, keys: ValidatorKeys) -> anyhow::Result<()> {
         let Identity { me, keys, .. } = Identity::new(old.clone(), keys)?;
         let (note, roll) = (note_of_leaving(&self.config.keys, &old), Revivers(old));
+        // After a whole `join`, the configuration is the successor's.
+        ensure!(
+            roll.0.revival().is_none() || note.exists() || !self.path.exists(),
+            "there is nothing to withdraw: this is a validator of epoch {}, and has not left it. \
+             Its key must never vote in the epoch before again, or chains could fork",
+            roll.0.epoch()
+        );
         let (mut notebook, mut reports) =
             (Folder::open(&self.notebook(), &roll)?, Reports::default());
         for letter in notebook.new_letters(&roll)? {
@@ -234,4 +252,22 @@ impl Home {
         fs::remove_file(self.aside())?;
         Ok(Joined { genesis, data, account: Some(account) })
     }
+}
+
+/// Any one validator of the closed epoch may hold chains back, so this asks for a while.
+fn ask_for_chains(exchange: &mut Exchange) -> anyhow::Result<()> {
+    let stopped = exchange.evidence.old.clone();
+    let Some(closed) = stopped.predecessor().filter(|_| !stopped.is_old()) else { return Ok(()) };
+    let (closed, runtime) = (Client::new(closed), tokio::runtime::Runtime::new()?);
+    let (began, mut known) = (Instant::now(), None);
+    while exchange.evidence.arrival.is_none() && began.elapsed() < ASKING_TIME {
+        match runtime.block_on(closed.handover(&stopped, known)) {
+            Ok(Some(arrival)) => {
+                known = Some(arrival.leaves.len());
+                exchange.learn(vec![Item::Arrival(arrival.into())]);
+            }
+            _ => std::thread::sleep(POLL),
+        }
+    }
+    Ok(())
 }

@@ -212,6 +212,8 @@ impl<'a> Meeting<'a> {
         let Ok(Chosen { evidence, successor }) = Chosen::read(self.roll, choice) else {
             return Ok(false);
         };
+        // Liars can have any number of arrivals, and none tells more than another.
+        self.exchange.evidence.arrival.take_if(|_| evidence.arrival.is_some());
         self.exchange.learn(evidence.items());
         let is_whole =
             self.exchange.evidence.successor(self.terms.machines)?.closing == successor.closing;

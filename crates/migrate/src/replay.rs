@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockId, ChainName, Closing, Digest, Entry, FinalityCertificate, Header, Location, Machines,
-    RelayHeader, Ruling, RulingKind, Signed, Signers, ValidatorSet, decode,
+    Arrival, BlockId, ChainName, Closing, Digest, Entry, FinalityCertificate, Header, Location,
+    Machines, RelayHeader, Ruling, RulingKind, Signed, Signers, ValidatorSet, decode,
 };
 use lattice_relay::{Offence, State};
 use std::collections::BTreeMap;
@@ -22,8 +22,13 @@ use std::collections::BTreeMap;
 pub struct Closed;
 
 pub const FORGED: &str = "the snapshot is not the certified state";
-pub const UNSETTLED: &str = "chains were still on their way from the epoch before, so this one \
-    does not know where they stand";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "chains were still on their way from the epoch before, so this one does not know where they stand. \
+     Keep that epoch's validators running until it has handed them all over, and try again"
+)]
+pub struct Unsettled;
 
 /// What a successor takes over.
 pub struct Heritage {
@@ -55,6 +60,9 @@ pub trait Replay {
     fn current(&self) -> Option<&State> {
         None
     }
+
+    /// Takes the chains that were still away. Earlier versions cannot.
+    fn settle_by(&mut self, _: &ValidatorSet, _: &Arrival) {}
 
     /// Makes a block its chain's final tip, whose relay block is lost. If the rules that it names are
     /// lost too, this suspends the chain, and gives false. A chain whose registration is lost becomes
@@ -112,13 +120,17 @@ impl Replay for State {
         Some(self)
     }
 
+    fn settle_by(&mut self, old: &ValidatorSet, whole: &Arrival) {
+        State::settle_by(self, old, whole);
+    }
+
     fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool {
         self.leap_to_final(old, header)
     }
 
     fn heritage(&self, old: &ValidatorSet, _: Machines) -> anyhow::Result<Heritage> {
         ensure!(self.moved_to().is_none(), Closed);
-        ensure!(self.is_settled(), UNSETTLED);
+        ensure!(self.is_settled(), Unsettled);
         let (awaited, records) = self.bequest(old);
         let tip =
             |it: &lattice_relay::Chain| (it.name.clone(), (it.finalized.number, it.finalized.id));

@@ -43,6 +43,10 @@ impl Reports {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn next_number(&self, author: ValidatorIndex) -> u64 {
         self.0.get(&author).map_or(0, |last| last.number + 1)
     }

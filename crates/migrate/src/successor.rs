@@ -119,6 +119,7 @@ impl Evidence {
                 is_sure,
             }));
         }
+        self.arrival.iter().for_each(|whole| state.settle_by(&self.old, whole));
         Ok(Revived { state, finals, leaps: BTreeMap::new(), account: Account::default() })
     }
 
@@ -163,8 +164,9 @@ impl Evidence {
             |of: fn(&RelayHeader) -> u64| known.iter().map(|it| of(it)).max().unwrap_or(0);
         // No mailbox's time may fall.
         let mailed = rulings.iter().filter_map(|it| Some(it.header.mail.as_ref()?.time_ms));
-        let (height_known, time_ms) =
-            (highest(|it| it.height), mailed.fold(highest(|it| it.time_ms), u64::max));
+        let arrived = self.arrival.iter().flat_map(|it| &it.seal.headers).map(|it| it.time_ms);
+        let time_ms = mailed.chain(arrived).fold(highest(|it| it.time_ms), u64::max);
+        let height_known = highest(|it| it.height);
         let genesis = self.genesis(&heritage, machines, (height_known, time_ms));
         // Each key signs once, so nobody may sign what could not start.
         State::genesis(&*ValidatorSet::new(genesis.clone())?).context(
@@ -219,6 +221,7 @@ impl Evidence {
                 opening,
                 records: heritage.records.clone(),
                 forebear,
+                shares: old.genesis().follows.as_ref().and_then(|it| it.shares.clone()),
                 ..same
             }),
             ..old.genesis().clone()

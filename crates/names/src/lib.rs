@@ -8,7 +8,7 @@ mod race;
 mod reach;
 
 pub use race::race;
-pub use reach::Reach;
+pub use reach::{Reach, is_plain_move};
 
 use std::{
     io,

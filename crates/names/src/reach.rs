@@ -49,6 +49,13 @@ impl Scope {
     }
 }
 
+/// Whether the `host:port` that is `new` keeps the host of `own`, or spells a public address.
+pub fn is_plain_move(own: &str, new: &str) -> bool {
+    let [own_host, host] = [own, new].map(|it| it.rsplit_once(':').map_or(it, |(host, _)| host));
+    host.eq_ignore_ascii_case(own_host)
+        || new.parse().is_ok_and(|it: SocketAddr| Scope::of(it.ip()) == Scope::Public)
+}
+
 /// All addresses but those that are nearer than over a third of the validators are known to be, and
 /// so than an honest one. Liars can neither widen nor narrow it.
 pub struct Reach {
@@ -93,12 +100,9 @@ impl Reach {
     /// does if an honest one is in a private network, and `new` may be another host there. Any name may.
     /// This can block as [`Self::has`] does.
     pub fn needs_consent(&self, own: &str, new: &str) -> bool {
-        let [own_host, host] =
-            [own, new].map(|it| it.rsplit_once(':').map_or(it, |(host, _)| host));
-        let is_public = new.parse().is_ok_and(|it: SocketAddr| Scope::of(it.ip()) == Scope::Public);
         let is_private =
             |it: &&Address| it.known().into_iter().any(|ip| Scope::of(ip) == Scope::Private);
-        !(is_public || host.eq_ignore_ascii_case(own_host))
+        !is_plain_move(own, new)
             && self.has(Ipv4Addr::new(10, 0, 0, 0).into())
             && 3 * self.reviewed.iter().filter(is_private).count() > self.reviewed.len()
     }

@@ -1,6 +1,6 @@
 // One chain's page: its terms, and its final blocks ten at a time.
 
-import { byId, count, fill, html } from "./dom.js";
+import { byId, count, fill, html, size } from "./dom.js";
 
 const PAGE = 10;
 
@@ -12,12 +12,6 @@ const PAGE = 10;
 /** The page's final blocks, by `CHAIN/NUMBER`. They never change, so each is asked for once.
  * @type {Map<string, Final>} */
 let known = new Map();
-
-/** @param {number} bytes */
-function size(bytes) {
-  if (bytes >= 2 ** 20) return `${Number((bytes / 2 ** 20).toFixed(2))} MiB`;
-  return bytes >= 1024 ? `${Math.round(bytes / 1024)} KiB` : `${bytes} B`;
-}
 
 /**
  * @param {string} place
@@ -33,6 +27,7 @@ function terms(chain) {
   const rows = [
     ["Blocks", `${count(chain.final.number)} final, ${count(chain.included.number - chain.final.number)} under way`],
     ["Pace", `one in ${count(chain.interval_ms)} ms, ${chain.burst} in a burst`],
+    ...(chain.granted_through == null ? [] : [["Shortage", `blocks after ${count(chain.granted_through)} wait for its next turn`]]),
     ["Lent", chain.granted_ms ? `${count(chain.granted_ms)} ms of its reservation` : "nothing now"],
     ["Limits", `${size(bundle_bytes)} a bundle, ${count(fuel)} fuel, ${size(memory_bytes)} of memory`],
     ["Backers", chain.backers.join(", ")],

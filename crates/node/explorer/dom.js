@@ -28,3 +28,9 @@ export function fill(parent, children) {
 export const count = (number) => number.toLocaleString("en");
 export const seconds = (ms) => `${(ms / 1000).toFixed(Math.abs(ms) < 10_000 ? 2 : 0)} s`;
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
+
+/** @param {number} bytes */
+export function size(bytes) {
+  if (bytes >= 2 ** 20) return `${Number((bytes / 2 ** 20).toFixed(2))} MiB`;
+  return bytes >= 1024 ? `${Math.round(bytes / 1024)} KiB` : `${bytes} B`;
+}

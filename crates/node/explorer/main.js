@@ -3,7 +3,7 @@
 import { drawBlock, drawNoBlock } from "./block.js";
 import { drawChain } from "./chain.js";
 import { drawDisputes } from "./disputes.js";
-import { byId, count, fill, html, seconds } from "./dom.js";
+import { byId, count, fill, html, seconds, size } from "./dom.js";
 import { drawLanes, filterLanes } from "./lanes.js";
 import { blockAt, chainAt, placeOf } from "./search.js";
 import { drawValidators } from "./validators.js";
@@ -47,6 +47,9 @@ function drawFigures(view) {
     ["Longest since inclusion", blocks ? seconds(Math.max(...recent.map((w) => w.max_ms))) : "–"],
     ["Approvals for each", blocks ? (sum((wait) => wait.approvals) / blocks).toFixed(1) : "–"],
     ["Under way", count(pending.length)],
+    view.shortage
+      ? ["Free to lend", "shortage", "open"]
+      : ["Free to lend", `${seconds(view.free_cpu_ms)}, ${size(view.free_bytes)}`],
     ["Open disputes", count(open), open ? "open" : ""],
   ];
   const tile = ([name, value, className = ""]) =>

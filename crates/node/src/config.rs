@@ -2,7 +2,7 @@
 
 use crate::tape::Tape;
 use lattice_files as files;
-use lattice_http::server::TlsFiles;
+use lattice_http::server::{Tls, TlsError, TlsFiles};
 use lattice_protocol::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -27,6 +27,8 @@ pub enum ConfigError {
     Untaken,
 }
 
+/// For each address, unless the configuration says otherwise. Many gateways may share one.
+const READS_PER_SECOND: u32 = 1000;
 const MAX_THREADS: usize = 1024;
 const UNTAKEN_MIB: usize = lattice_mail::ROOM_BYTES >> 20;
 /// Other validators must be able to copy it.
@@ -148,6 +150,12 @@ impl Config {
             return Err(ConfigError::Untaken);
         }
         Ok(config)
+    }
+
+    /// The terms on which the API is served.
+    pub fn api_terms(&self) -> Result<(Option<Tls>, Option<NonZeroU32>), TlsError> {
+        let tls = self.tls.clone().map(TlsFiles::watch).transpose()?;
+        Ok((tls, self.reads_per_second.or(NonZeroU32::new(READS_PER_SECOND))))
     }
 
     pub fn untaken_bytes(&self) -> usize {

@@ -11,8 +11,7 @@ use std::{
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
-    thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 /// The folders of the stores that only append, and that can write their records again.
@@ -29,7 +28,6 @@ pub const STORES: [(&str, Format); 8] = [
 const RECORD_OF_VOTES: [(&str, Format); 2] =
     [("log-record", format::VOTE_RECORD), ("log-record-copy", format::VOTE_RECORD)];
 
-/// A process that was just killed keeps its lock until its last write has ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An empty file says whose directory this is by its name, so it has no contents to damage.
@@ -102,6 +100,16 @@ pub fn belongs_to(path: &Path, genesis: Digest, identity: PublicKey) -> bool {
     path.join(format!("{OWNER_PREFIX}{genesis}.{identity}")).exists()
 }
 
+/// Deletes what a validator has written in this directory.
+pub fn clear_data(path: &Path) -> anyhow::Result<()> {
+    Ok(DataDir::lock(path)?.clear_own()?)
+}
+
+/// Whether a validator that starts on this directory must first get its data back.
+pub fn lacks_data(path: &Path) -> bool {
+    starts_in(path).is_empty() || path.join(crate::api::RESTORING).exists()
+}
+
 fn names_in(path: &Path) -> impl Iterator<Item = String> + use<> {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().into_string().ok())
@@ -127,18 +135,14 @@ impl DataDir {
         let unusable = || format!("cannot use the data directory {}", path.display());
         fs::create_dir_all(path).with_context(unusable)?;
         let lock = File::open(path).with_context(unusable)?;
-        let began = Instant::now();
-        loop {
-            match lock.try_lock() {
-                Ok(()) => break,
-                Err(TryLockError::Error(error)) => return Err(error).with_context(unusable),
-                Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_TIMEOUT => bail!(
-                    "another process is using the data directory {}; a validator must never run \
-                     twice, so stop that one first",
-                    path.display()
-                ),
-                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(20)),
-            }
+        match lattice_files::lock(&lock, LOCK_TIMEOUT) {
+            Ok(()) => {}
+            Err(TryLockError::Error(error)) => return Err(error).with_context(unusable),
+            Err(TryLockError::WouldBlock) => bail!(
+                "another process is using the data directory {}; a validator must never run \
+                 twice, so stop that one first",
+                path.display()
+            ),
         }
         tempfile::tempfile_in(path).with_context(unusable)?;
         Ok(Self { path: path.into(), lock })

@@ -6,7 +6,10 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, aead::Aead};
 use lattice_files as files;
-use lattice_protocol::format::{KEY_FILE, UnknownVersion};
+use lattice_protocol::{
+    Seed,
+    format::{KEY_FILE, UnknownVersion},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs::File,
@@ -119,6 +122,25 @@ pub fn read<T: DeserializeOwned>(path: &Path, passphrase: Option<&str>) -> Resul
         bytes = Zeroizing::new(opened.map_err(|_| Error::WrongPassphrase(path.into()))?);
     }
     from_json(&bytes).ok_or_else(|| Error::Malformed(path.into()))
+}
+
+/// The seed in a plain key file, or in a validator's.
+pub fn read_seed(path: &Path, passphrase: Option<&str>) -> Result<Seed, Error> {
+    read(path, passphrase).map(AnySeed::seed)
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum AnySeed {
+    Plain(Seed),
+    Validators { seed: Seed },
+}
+
+impl AnySeed {
+    pub fn seed(self) -> Seed {
+        let (Self::Plain(seed) | Self::Validators { seed }) = self;
+        seed
+    }
 }
 
 /// The passphrase in `LATTICE_PASSPHRASE`, or in the file that `LATTICE_PASSPHRASE_FILE` names.

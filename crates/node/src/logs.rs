@@ -8,7 +8,7 @@ use std::{
     backtrace::{Backtrace, BacktraceStatus},
     io::{self, IsTerminal, Write, stderr},
     mem::take,
-    sync::Once,
+    sync::{LazyLock, Once},
     thread,
     time::Duration,
 };
@@ -35,6 +35,10 @@ struct Queue {
 
 static QUEUE: Mutex<Queue> = Mutex::new(Queue { text: Vec::new(), dropped: 0, is_busy: false });
 static CHANGED: Condvar = Condvar::new();
+/// A service's validators share its log.
+static PREFIX: LazyLock<String> = LazyLock::new(|| {
+    std::env::var(crate::hatch::EPOCH).map(|epoch| format!("[epoch {epoch}] ")).unwrap_or_default()
+});
 static STARTED: Once = Once::new();
 
 /// Starts logging, filtered by `LATTICE_LOG` (such as `debug`). A second call does nothing. Call
@@ -79,6 +83,7 @@ impl Write for Queued {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = QUEUE.lock();
         if queue.text.len() < QUEUE_BYTES {
+            queue.text.extend_from_slice(PREFIX.as_bytes());
             queue.text.extend_from_slice(line);
         } else {
             queue.dropped += 1;

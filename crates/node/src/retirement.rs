@@ -40,7 +40,7 @@ async fn names(note: PathBuf, hash: Digest) -> bool {
 }
 
 /// It names its epoch, so that a copy in another's directory retires nothing.
-fn mark(data: &Path, genesis: Digest) -> PathBuf {
+pub fn mark_of_retirement(data: &Path, genesis: Digest) -> PathBuf {
     data.join(format!("retired.{genesis}.json"))
 }
 
@@ -135,7 +135,7 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
         }
     };
     loop {
-        let (path, json) = (mark(data, validator_set.hash()), json.clone());
+        let (path, json) = (mark_of_retirement(data, validator_set.hash()), json.clone());
         match blocking(move || crate::data::write(&path, &json)).await {
             Ok(()) => return,
             Err(error) => tracing::warn!(%error, "cannot note that this epoch has retired"),
@@ -146,7 +146,7 @@ pub(crate) async fn wait(validator: &Handle, data: &Path) {
 
 /// Deletes the validator's data if its epoch has retired, and says whether it has.
 pub(crate) fn finish(directory: &DataDir, data: &Path, genesis: Digest) -> std::io::Result<bool> {
-    let has_retired = mark(data, genesis).try_exists()?;
+    let has_retired = mark_of_retirement(data, genesis).try_exists()?;
     if has_retired {
         directory.clear_own()?;
         tracing::info!("the epoch of {} has retired, and its data is deleted", data.display());

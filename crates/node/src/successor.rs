@@ -122,7 +122,7 @@ pub(crate) fn check_apart(config: &Config, identity: &Identity) -> anyhow::Resul
     ensure!(
         !earlier.any(|genesis| crate::data::belongs_to(&config.data, genesis, key)),
         "{} is from the last epoch; run the new validator with the configuration that `lattice change \
-         join` or `lattice migrate join` wrote (see docs/changing-validators.md or docs/upgrading.md)",
+         join` or `lattice migrate join` wrote (see docs/upgrading.md)",
         config.data.display()
     );
     Ok(())

@@ -17,7 +17,7 @@ pub fn named(all: &[impl ToString]) -> String {
     }
 }
 
-fn about(ms: u64) -> String {
+pub fn about(ms: u64) -> String {
     match ms.div_ceil(1000) {
         seconds @ ..120 => format!("about {seconds} s"),
         seconds @ ..7200 => format!("about {} minutes", seconds.div_ceil(60)),

@@ -7,13 +7,26 @@
 use crate::Config;
 use lattice_protocol::{BlockId, Digest, Thresholds, ValidatorIndex};
 
+/// By how many the votes that uphold a block are fewer, while so many liars are exposed.
+pub fn spared_votes(config: &Config, thresholds: Thresholds, exposed: usize) -> usize {
+    exposed.min((thresholds.faulty() + 1).saturating_sub(config.least_followed_votes.max(1)))
+}
+
 /// A validator's round in a block's dispute, from 0. It need not be secret: it decides only who
-/// works first, and in the end everybody does.
-pub fn round(config: &Config, thresholds: Thresholds, block: BlockId, me: ValidatorIndex) -> u64 {
+/// works first, and in the end everybody does. Those whose votes are spared wait for one round.
+pub fn round(
+    config: &Config,
+    thresholds: Thresholds,
+    block: BlockId,
+    me: ValidatorIndex,
+    exposed: usize,
+) -> u64 {
     let least_percent = 100 * config.first_participants_least / thresholds.size() as u64;
     let first = config.first_participants_percent.max(least_percent);
     let lot = 1 + Digest::of("jury", &(block, me)).number() % 100;
-    lot.saturating_sub(first).div_ceil(config.later_participants_percent)
+    let spared = (100 * spared_votes(config, thresholds, exposed) / thresholds.two_thirds()) as u64;
+    let round = lot.saturating_sub(first).div_ceil(config.later_participants_percent);
+    round.max((spared > 0 && lot + spared > first).into())
 }
 
 /// Whether `round` has begun in a dispute of this age. The first round's votes get a double wait.

@@ -136,7 +136,10 @@ impl Producer {
         match event {
             Event::Approach => self.looks.glance_since(self.now),
             Event::Knock => self.looks.insist(self.now),
-            Event::Post(ticket, post) => self.arrivals.push(Arrival::new(ticket, post, self.now)),
+            Event::Post(ticket, post) => {
+                self.hurry_lists();
+                self.arrivals.push(Arrival::new(ticket, post, self.now));
+            }
             Event::Answer(ask, answer) => self.note_answer(ask, answer),
             Event::Ran(job, output) => {
                 let may_pass = output.as_ref().is_err_and(|why| why.code.is_passing());

@@ -43,6 +43,15 @@ impl<K: Ord + Clone, V: Clone> Wants<K, V> {
         self.0.get_mut(key).into_iter().for_each(|want| want.is_wanted = true);
     }
 
+    /// Asks again at once what has failed.
+    pub fn hurry(&mut self, key: &K) {
+        self.0
+            .get_mut(key)
+            .and_then(|want| want.due_ms.as_mut())
+            .into_iter()
+            .for_each(|it| *it = 0);
+    }
+
     /// Supplies an answer that is at hand.
     pub fn give(&mut self, key: K, value: V) {
         let want = self.0.entry(key).or_insert_with(Want::new);

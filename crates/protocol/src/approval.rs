@@ -38,18 +38,13 @@ impl Approval {
 /// The approvals that a collector holds for one block.
 #[derive(Clone, Debug)]
 pub struct LooseApprovals {
-    serial: Serial,
     block: BlockId,
     pub signatures: Partials,
 }
 
 impl LooseApprovals {
-    pub fn new(serial: Serial, block: BlockId) -> Self {
-        Self { serial, block, signatures: Partials::default() }
-    }
-
-    pub fn serial(&self) -> Serial {
-        self.serial
+    pub fn new(block: BlockId) -> Self {
+        Self { block, signatures: Partials::default() }
     }
 
     pub fn add(&mut self, signer: ValidatorIndex, approval: &Approval) {
@@ -60,6 +55,7 @@ impl LooseApprovals {
     pub fn sum(
         &self,
         validator_set: &ValidatorSet,
+        serial: Serial,
         signers: &Signers,
     ) -> Result<Approvals, Sifted> {
         let others = validator_set.thresholds().indices().filter(|&one| !signers.contains(one));
@@ -67,8 +63,7 @@ impl LooseApprovals {
         let key = |signer| validator_set.voting_key(signer).copied();
         self.signatures.combine(&message(validator_set, &self.block), key, wanted, |parts| {
             let sum = Vec::from_iter(parts.iter().map(|part| part.1)).add().to_signature();
-            let sum =
-                Approvals { serial: self.serial, signers: signers.clone(), signature: sum.into() };
+            let sum = Approvals { serial, signers: signers.clone(), signature: sum.into() };
             sum.check(validator_set, &self.block).is_ok().then_some(sum)
         })
     }

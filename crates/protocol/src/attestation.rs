@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The relay chain takes a vote about a disk until this many ticks after the one that it names.
 pub const VOTE_TICKS: u64 = 4;
 
+/// A validator says at most once in this long that it is busy.
+pub const BUSY_SLOT_MS: u64 = 4000;
+
 impl Params {
     /// The least that a tick lasts. Votes then last about as long as a short period.
     pub fn tick_ms(&self) -> u64 {
@@ -50,15 +53,18 @@ pub enum Attestation {
     Clock { from_ms: u64, to_ms: u64 },
     /// "In this tick I hold my chunk of this block, and know of no record that makes it owed."
     Held { tick: u64, chain: ChainName, block: BlockId },
+    /// "In this [`BUSY_SLOT_MS`] of relay time blocks are late, and so are my own checks."
+    Busy { slot: u64 },
 }
 
 impl Attestation {
     /// The liars and one wrong clock must not hasten time. One honest holder shows that a block is
-    /// no invention.
+    /// no invention. The liars and a few slow machines must not stop the chains' floors.
     pub fn signers_needed(&self, thresholds: Thresholds) -> usize {
         match self {
             Self::Tick { .. } | Self::Clock { .. } => thresholds.quorum(),
             Self::Held { .. } => thresholds.faulty() + 1,
+            Self::Busy { .. } => thresholds.size() / 2 + 1,
         }
     }
 

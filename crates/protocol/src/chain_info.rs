@@ -82,6 +82,9 @@ pub struct ChainInfo {
     /// What it has been lent and may bring at once, as the time in which it reserves as much.
     #[serde(default)]
     pub granted_ms: u64,
+    /// Null unless the network is in a shortage. Then no later block is taken until the chain's next turn.
+    #[serde(default)]
+    pub granted_through: Option<u64>,
     /// What the owner's next chain update must carry.
     pub sequence: u64,
     /// What the registrar's next chain update must carry.
@@ -143,6 +146,11 @@ impl ChainInfo {
     pub fn digest(&self) -> Digest {
         // Its kind is not that of the old versions, so no bytes can be read both ways.
         self.old.as_ref().map_or_else(|| Digest::of("chain view", self), |old| old.digest())
+    }
+
+    /// Whether this block must wait for its turn in a shortage.
+    pub fn awaits_turn(&self, number: u64) -> bool {
+        self.granted_through.is_some_and(|through| number > through)
     }
 
     /// How many chain updates its owner and the registrar have given it.

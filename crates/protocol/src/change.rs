@@ -31,6 +31,7 @@ pub enum Change {
     Signal(Signal),
     Arrival(Arrival),
     Move(Signed<crate::Location>),
+    Turn(crate::turn::Step),
 }
 
 impl From<Change> for crate::Entry {

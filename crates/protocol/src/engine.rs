@@ -6,13 +6,24 @@ use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
     simplex::{
         scheme::bls12381_multisig,
-        types::{self, Finalize, Proposal},
+        types::{self, Proposal},
     },
     types::{Epoch, Round, View},
 };
-use commonware_cryptography::{bls12381::primitives::variant::MinSig, ed25519};
-use commonware_parallel::Sequential;
-use commonware_utils::non_empty;
+use commonware_cryptography::{
+    bls12381::{
+        certificate::multisig::Certificate,
+        primitives::{
+            group::{Private, Scalar},
+            ops::{aggregate::combine_signatures, sign_message},
+            variant::MinSig,
+        },
+    },
+    certificate::Signers,
+    ed25519,
+};
+use commonware_math::algebra::Additive;
+use commonware_utils::{Participant, non_empty};
 
 /// How the engine names a relay block.
 pub type EngineDigest = commonware_cryptography::blake3::Digest;
@@ -42,17 +53,21 @@ pub fn finalize_as(
     let round = Round::new(Epoch::zero(), View::new(header.view));
     let parent = View::new(header.view.saturating_sub(1));
     let proposal = Proposal::new(round, parent, EngineDigest::from(header.digest().0));
-    let scheme = |keys: &ValidatorKeys| {
-        EngineScheme::signer(
-            &validator_set.namespace(),
-            validator_set.engine_keys()?.clone(),
-            keys.engine_key(),
-        )
+    let (seats, mut taken, mut key) =
+        (validator_set.engine_keys()?.keys(), Vec::new(), Scalar::zero());
+    for keys in signers {
+        taken.push(Participant::from_usize(
+            seats.position(&keys.seed.identity().public().parsed()?)?,
+        ));
+        keys.engine_key().expose(|own| key += own);
+    }
+    (taken.len() >= validator_set.thresholds().quorum()).then_some(())?;
+    // The sum of the keys signs as they all would, for the cost of one.
+    let namespace = [&validator_set.namespace()[..], b"_FINALIZE"].concat();
+    let sum = [sign_message::<MinSig>(&Private::new(key), &namespace, &proposal.encode())];
+    let certificate = Certificate {
+        signers: Signers::new(seats.len() as u32, taken).ok()?,
+        signature: combine_signatures::<MinSig, _>(non_empty![@&sum]).into(),
     };
-    let vote = |keys| Finalize::sign(&scheme(keys)?, proposal.clone());
-    let votes = signers.iter().map(vote).collect::<Option<Vec<_>>>()?;
-    let scheme = scheme(signers.first()?)?;
-    let finalization =
-        EngineFinalization::from_finalizes(&scheme, non_empty![@&votes], &Sequential);
-    Some(Finalization::new(&finalization.ok()?))
+    Some(Finalization::new(&EngineFinalization { proposal, certificate }))
 }

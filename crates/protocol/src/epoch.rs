@@ -42,6 +42,9 @@ pub struct Succession {
     /// After a revival, the epoch that may still serve older blocks. It is a hint, which the hash leaves out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forebear: Option<Forebear>,
+    /// Only if a turn has made the beacon's key (R27). The genesis hash covers them through the nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shares: Option<crate::turn::SealedShares>,
 }
 
 /// How an epoch's validators relate to those before them.
@@ -67,6 +70,7 @@ impl Succession {
             records: Bytes::new(),
             revival: None,
             forebear: None,
+            shares: None,
         }
     }
 
@@ -96,6 +100,10 @@ impl Succession {
                 self.version_since.map(|since| (1..=self.epoch).contains(&since))
                     == (genesis.version == format::GENESIS.version).then_some(true),
                 "say since which epoch its network has version 4, if it has that version",
+            ),
+            (
+                self.shares.iter().all(|shares| shares.digest() == genesis.nonce),
+                "have the shares that its nonce names",
             ),
             (genesis.chains.is_empty(), "have no chains but those of its opening"),
             (self.predecessor_apis.len() == former, "give one URL for each earlier validator"),

@@ -10,6 +10,14 @@ pub const TRANCHES: Level = 100;
 /// An invalid block gets a certificate with probability under two to the minus this.
 pub const SOUNDNESS_BITS: u32 = 30;
 
+/// Liars can abandon a seat whose draw is bad, unpunished. So a seat has more bits of soundness, by how
+/// many its chain has forfeited: fewer than the first number give it the second. All of a chain's free
+/// tries together then stay within [`SOUNDNESS_BITS`], which `tests/needs.rs` works out.
+pub const FORFEIT_TIERS: [(u8, u32); 3] = [(2, 0), (16, 6), (MOST_FORFEITS, 10)];
+
+/// A chain with so many takes no seat ahead.
+pub const MOST_FORFEITS: u8 = 128;
+
 /// `need(L)` for every level. It is computed with integers, so that every machine agrees.
 #[derive(Clone, Debug)]
 pub struct Needs(Vec<usize>);

@@ -69,8 +69,12 @@ impl ValidatorSet {
 
     /// Whether this is a revival, to which links that quorums have signed lead from `earlier`.
     pub fn has_revived(&self, earlier: &Self) -> bool {
-        let Some(arrival) = self.revival() else { return false };
-        let links = self.links_with(Some(&arrival.closing()));
+        self.revival().is_some_and(|arrival| self.descends_from(earlier, &arrival.closing()))
+    }
+
+    /// Whether links that quorums have signed lead here from `earlier`. The last has this `closing`.
+    pub fn descends_from(&self, earlier: &Self, closing: &crate::Closing) -> bool {
+        let links = self.links_with(Some(closing));
         let mut later = links.iter().filter(|link| link.epoch > earlier.epoch());
         let first = later.next().map(|link| earlier.followed_by(link));
         let last = first.map(|first| later.try_fold(first?, |epoch, link| epoch.followed_by(link)));

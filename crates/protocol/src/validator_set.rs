@@ -1,8 +1,8 @@
 //! A genesis made ready for use: its hash, its thresholds and its parsed keys.
 
 use crate::{
-    Digest, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS, Signers,
-    Thresholds, ValidatorIndex, bls, lately::Lately, link::Lineage, probe::Chore,
+    Digest, FORFEIT_TIERS, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS,
+    Seat, Signers, Thresholds, ValidatorIndex, bls, lately::Lately, link::Lineage, probe::Chore,
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
@@ -21,7 +21,9 @@ pub struct ValidatorSet {
     genesis: Genesis,
     hash: Digest,
     pub(crate) lineage: Lineage,
-    needs: Needs,
+    soundness_bits: u32,
+    /// For each of [`FORFEIT_TIERS`].
+    needs: [OnceLock<Needs>; FORFEIT_TIERS.len()],
     identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
     voting: Vec<bls::PublicKey>,
     voting_sum: blst::min_sig::AggregatePublicKey,
@@ -65,7 +67,8 @@ impl ValidatorSet {
         Ok(Arc::new(Self {
             hash,
             lineage,
-            needs: Needs::new(Thresholds::new(voting.len()).faulty(), SOUNDNESS_BITS),
+            soundness_bits: SOUNDNESS_BITS,
+            needs: Default::default(),
             identities: vec![OnceLock::new(); voting.len()],
             voting_sum: voting.add(),
             voting,
@@ -82,9 +85,8 @@ impl ValidatorSet {
     /// `soundness_bits` for R6. No genesis and no setting can give a real validator such a
     /// validator set.
     pub fn simulated(&self, soundness_bits: u32) -> Arc<Self> {
-        let needs = Needs::new(self.thresholds().faulty(), soundness_bits);
         let engine_keys = OnceLock::from(self.engine_keys().cloned());
-        Arc::new(Self { needs, engine_keys, ..self.copy() })
+        Arc::new(Self { soundness_bits, needs: Default::default(), engine_keys, ..self.copy() })
     }
 
     /// The same validators, of whom these have another address and URL. No hash covers those.
@@ -105,6 +107,7 @@ impl ValidatorSet {
         Self {
             genesis: self.genesis.clone(),
             lineage: self.lineage.clone(),
+            soundness_bits: self.soundness_bits,
             needs: self.needs.clone(),
             identities: self.identities.clone(),
             voting: self.voting.clone(),
@@ -150,8 +153,12 @@ impl ValidatorSet {
         Thresholds::new(self.voting.len())
     }
 
-    pub fn needs(&self) -> &Needs {
-        &self.needs
+    /// R6, for the block in this seat.
+    pub fn needs(&self, seat: &Seat) -> &Needs {
+        let passed = FORFEIT_TIERS.partition_point(|&(below, _)| below <= seat.forfeits);
+        let tier = passed.min(FORFEIT_TIERS.len() - 1);
+        let bits = self.soundness_bits + FORFEIT_TIERS[tier].1;
+        self.needs[tier].get_or_init(|| Needs::new(self.thresholds().faulty(), bits))
     }
 
     pub fn member(&self, validator: ValidatorIndex) -> Option<&Member> {

@@ -37,7 +37,7 @@ fn the_documented_figures_hold_at_600() {
 /// The exact chance that `faulty` validators' tickets make a certificate at some level.
 fn chance_of_forgery(faulty: usize, needs: &Needs) -> f64 {
     // `alive[k]`: no certificate so far, and k validators are in the tranches so far.
-    let mut alive = vec![1.0];
+    let (mut alive, mut forged) = (vec![1.0], 0.0);
     for level in 1..=TRANCHES {
         let chance = 1.0 / f64::from(TRANCHES - level + 1);
         let mut next = vec![0.0; faulty + 1];
@@ -45,10 +45,25 @@ fn chance_of_forgery(faulty: usize, needs: &Needs) -> f64 {
             let more = (count..faulty).fold(vec![*weight], |more, _| toss(&more, chance));
             next[count..].iter_mut().zip(more).for_each(|(sum, weight)| *sum += weight);
         }
-        next.truncate(needs.at(level));
+        forged += next.drain(needs.at(level)..).sum::<f64>();
         alive = next;
     }
-    1.0 - alive.iter().sum::<f64>()
+    forged
+}
+
+/// R25. A punished try can have two draws, since its seat can become void.
+#[test]
+fn all_free_tries_of_a_chain_stay_within_the_soundness_and_so_do_two_draws() {
+    let most = 0.5f64.powi(SOUNDNESS_BITS as i32);
+    for faulty in (1..=20).chain([33, 66, 166, 200, 341]) {
+        let chance = |more| chance_of_forgery(faulty, &Needs::new(faulty, SOUNDNESS_BITS + more));
+        let (mut free, mut counted) = (0.0, 0);
+        for (below, more) in lattice_protocol::FORFEIT_TIERS {
+            free += f64::from(below - std::mem::replace(&mut counted, below)) * chance(more);
+        }
+        println!("{faulty}: {:.3} and {:.3}", free / most, 2.0 * chance(0) / most);
+        assert!(free < most && 2.0 * chance(0) < most, "with {faulty} liars");
+    }
 }
 
 /// A hash stands in for the beacon, which would take a quorum of signatures each time.
@@ -56,7 +71,7 @@ fn draw(height: u64, size: u16, place: u16) -> Draw {
     let bytes = Digest::of("beacon", &height).0;
     let beacon =
         Beacon { height, signature: BlsSignature(std::array::from_fn(|at| bytes[at % 32])) };
-    Draw { serial: 0, block: BlockId::ZERO, seat: Seat { size, place, ..Seat::default() }, beacon }
+    Draw { block: BlockId::ZERO, seat: Seat { size, place, ..Seat::default() }, beacon }
 }
 
 #[test]

@@ -124,7 +124,7 @@ fn a_secret_leads_only_to_its_own_commitment_from_its_own_draw() {
     let secret = |tickets: &Tickets, draw| {
         let (seat, beacon) =
             (Seat { draw, ..Seat::default() }, Beacon { height: 1, signature: BlsSignature::ZERO });
-        tickets.assignment(&Draw { serial: 0, block: BLOCK, seat, beacon }).secret
+        tickets.assignment(&Draw { block: BLOCK, seat, beacon }).secret
     };
     let end = tickets.commitment(2).end;
     for draw in TicketCommitment::draws(2) {
@@ -144,15 +144,15 @@ fn a_secret_leads_only_to_its_own_commitment_from_its_own_draw() {
 #[test]
 fn a_sum_of_approvals_names_its_forgers_and_holds_without_them() {
     let (validator_set, keys) = network(7, 5);
-    let mut loose = LooseApprovals::new(0, BLOCK);
+    let mut loose = LooseApprovals::new(BLOCK);
     for (validator, keys) in (0..).zip(&keys) {
         let block = if validator == 2 { BlockId::ZERO } else { BLOCK };
         let assignment = Assignment { validator, secret: TicketSecret::ZERO };
         loose.add(validator, &Approval::new(&validator_set, keys, &block, assignment));
     }
-    let sifted = loose.sum(&validator_set, &(0..4).collect()).unwrap_err();
+    let sifted = loose.sum(&validator_set, 0, &(0..4).collect()).unwrap_err();
     assert_eq!(sifted, Sifted { good: vec![0, 1, 3], bad: vec![2] });
-    let sum = loose.sum(&validator_set, &(3..7).collect()).unwrap();
+    let sum = loose.sum(&validator_set, 0, &(3..7).collect()).unwrap();
     assert!(sum.check(&validator_set, &BlockId::ZERO).is_err());
     for signers in [0..0, 3..6, 2..7, 3..9] {
         let other = Approvals { signers: signers.collect(), ..sum.clone() };

@@ -34,7 +34,7 @@ type Edition = BTreeMap<ValidatorIndex, Filed>;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Commitments {
     validators: u64,
-    /// How many heights have included blocks. Nothing that a validator reveals or withholds moves it.
+    /// How many heights have seated blocks. Nothing that a validator reveals or withholds moves it.
     pub next_draw: u64,
     #[borsh(deserialize_with = "crate::lists::read_limited")]
     editions: BTreeMap<u64, Shared<Edition>>,
@@ -149,12 +149,14 @@ impl State {
     }
 
     pub(crate) fn forget_old_commitments(&mut self) {
-        let (current, pending) = (self.commitments.current(), &self.pending);
-        self.commitments.editions.retain(|&number, _| {
-            let mut used =
-                pending.values().map(|block| TicketCommitment::covering(block.seat.draw));
-            number >= current || used.find(|&used| used >= number) == Some(number)
-        });
+        let old = self.commitments.editions.range(..self.commitments.current());
+        let is_used = |number: u64| {
+            let mut blocks = self.pending.values().map(Shared::arc).chain(self.seated_ahead(0));
+            blocks.any(|block| TicketCommitment::covering(block.seat.draw) == number)
+        };
+        for number in Vec::from_iter(old.map(|(&number, _)| number).filter(|&it| !is_used(it))) {
+            self.commitments.editions.remove(&number);
+        }
     }
 }
 

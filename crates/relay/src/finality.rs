@@ -13,6 +13,7 @@ impl Draft<'_> {
             if !header.extends(&self.state.chains[&header.chain].finalized) {
                 continue;
             }
+            self.state.note_served(header);
             let chain = self.state.edit_chain(&header.chain);
             let dropped = chain.finalize(header.tip());
             chain.mailbox = header.mailbox();
@@ -58,6 +59,7 @@ impl Draft<'_> {
         let kept = chain.serials.partition_point(|&serial| serial < block.serial);
         let serials = chain.serials.split_off(kept).into_iter();
         let all = Vec::from_iter(serials.filter_map(|serial| self.state.pending.remove(serial)));
+        self.state.forfeit_seats(&header.chain);
         for dropped in &all {
             let itself = dropped.serial == block.serial;
             self.rule(dropped, if itself { kind } else { RulingKind::Orphaned });

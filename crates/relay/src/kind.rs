@@ -9,7 +9,7 @@ use lattice_protocol::{Attestation, Digest, Entry, Serial, ValidatorIndex};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Nonce,
-    /// With the steps of the clock.
+    /// With the steps of the clock, and the word that a majority is busy.
     Tick,
     Beacon,
     Readers,
@@ -19,6 +19,7 @@ pub enum Kind {
     Commitment,
     Certificate,
     Candidate,
+    Seat,
     Change,
     Held,
     ChainUpdate,
@@ -50,6 +51,7 @@ impl Kind {
             Entry::Evidence(_) => Self::Evidence,
             Entry::Certificate(_) => Self::Certificate,
             Entry::Candidate(_) => Self::Candidate,
+            Entry::Seat(_) => Self::Seat,
             Entry::Change(_) => Self::Change,
             Entry::ChainUpdate(_) => Self::ChainUpdate,
         }
@@ -71,6 +73,7 @@ impl Kind {
             Self::Certificate => terms(0, (30, 0), 128),
             // Enough for the most inclusions, so that a burst of blocks takes one round.
             Self::Candidate => terms(4, (25, 50), 64),
+            Self::Seat => terms(1, (1, 1), 64),
             Self::Change => terms(1, (1, 1), 16),
             // Room for one of each owner and one of the registrar, so that owners cannot fill it.
             Self::ChainUpdate => terms(1, (1, 2), 2 * MAX_CHAINS),
@@ -124,6 +127,7 @@ impl Name {
                 Attestation::Tick { number } => *number,
                 // The longest step goes first.
                 Attestation::Clock { to_ms, .. } => !to_ms,
+                Attestation::Busy { slot } => *slot | 1 << 62,
                 Attestation::Held { block, .. } => Digest(block.0).number(),
             },
             Entry::Beacon(beacon) => beacon.height,
@@ -136,8 +140,9 @@ impl Name {
             }
             Entry::Evidence(all) => all.serial,
             Entry::Certificate(certificate) => certificate.approvals.serial,
-            // A key's holder can sign these two in endless ways, which must not make new names.
+            // A key's holder can sign these in endless ways, which must not make new names.
             Entry::Candidate(one) => Digest::of("name", &one.header.body).number(),
+            Entry::Seat(header) => Digest::of("name", &header.body).number(),
             Entry::Change(change) => crate::change::key(change),
             Entry::ChainUpdate(chain_update) => chain_update.body.place().number(),
         };

@@ -128,7 +128,7 @@ impl State {
             Verdict::Invalid => (&dispute.valid, Verdict::Valid),
         };
         if outcome == Verdict::Invalid {
-            let backings = block.backings.iter().cloned().map(Evidence::Backing);
+            let backings = block.backings.iter().flatten().cloned().map(Evidence::Backing);
             losers.extend(block.backers.into_iter().zip(backings));
             losers.extend(block.approvers().filter_map(|validator| {
                 let sum = block.approvals.iter().find(|sum| sum.signers.contains(validator))?;

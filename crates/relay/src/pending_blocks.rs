@@ -7,7 +7,7 @@ use crate::{
     shared::{Commit, Shared},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lattice_protocol::{BlockId, Serial, ValidatorIndex, probe::visiting};
+use lattice_protocol::{BlockId, SeatNumber, Serial, ValidatorIndex, probe::visiting};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -21,17 +21,19 @@ type BySerial = BTreeMap<Serial, Shared<Pending>>;
 pub(crate) struct PendingBlocks {
     blocks: Shared<BySerial>,
     by_id: Arc<BTreeMap<BlockId, Serial>>,
+    by_seat: Arc<BTreeMap<SeatNumber, Serial>>,
     /// Those with a dispute, open or ended.
     accused: Arc<BTreeSet<Serial>>,
     /// Those that somebody has called late.
     late: Arc<BTreeSet<Serial>>,
-    /// Those without a beacon, by the height that included them.
+    /// Those without a beacon, by their seats' heights.
     undrawn: Arc<BTreeMap<u64, BTreeSet<Serial>>>,
 }
 
 impl PendingBlocks {
     pub fn insert(&mut self, block: Pending) {
         Arc::make_mut(&mut self.by_id).insert(block.id, block.serial);
+        Arc::make_mut(&mut self.by_seat).insert(block.seat.number, block.serial);
         if block.dispute.is_some() {
             Arc::make_mut(&mut self.accused).insert(block.serial);
         }
@@ -39,7 +41,10 @@ impl PendingBlocks {
             Arc::make_mut(&mut self.late).insert(block.serial);
         }
         if block.beacon.is_none() {
-            Arc::make_mut(&mut self.undrawn).entry(block.height).or_default().insert(block.serial);
+            Arc::make_mut(&mut self.undrawn)
+                .entry(block.seat.height)
+                .or_default()
+                .insert(block.serial);
         }
         self.blocks.edit().insert(block.serial, Shared::new(block));
     }
@@ -47,6 +52,7 @@ impl PendingBlocks {
     pub fn remove(&mut self, serial: Serial) -> Option<Shared<Pending>> {
         let block = self.blocks.edit().remove(&serial)?;
         Arc::make_mut(&mut self.by_id).remove(&block.id);
+        Arc::make_mut(&mut self.by_seat).remove(&block.seat.number);
         if block.dispute.is_some() {
             Arc::make_mut(&mut self.accused).remove(&serial);
         }
@@ -54,10 +60,10 @@ impl PendingBlocks {
             Arc::make_mut(&mut self.late).remove(&serial);
         }
         if block.beacon.is_none() {
-            let mut others = self.take_undrawn(block.height);
+            let mut others = self.take_undrawn(block.seat.height);
             others.remove(&serial);
             if !others.is_empty() {
-                Arc::make_mut(&mut self.undrawn).insert(block.height, others);
+                Arc::make_mut(&mut self.undrawn).insert(block.seat.height, others);
             }
         }
         Some(block)
@@ -90,6 +96,10 @@ impl PendingBlocks {
 
     pub fn serial_of(&self, id: &BlockId) -> Option<Serial> {
         self.by_id.get(id).copied()
+    }
+
+    pub fn serial_in(&self, seat: SeatNumber) -> Option<Serial> {
+        self.by_seat.get(&seat).copied()
     }
 
     pub fn undrawn(&self) -> &BTreeMap<u64, BTreeSet<Serial>> {

@@ -23,7 +23,10 @@ pub fn machines_for(
 }
 
 fn vet_work(validator_set: &ValidatorSet, all: Work) -> Result<(), Rejection> {
-    let (needed, stated) = (all.needs(validator_set.thresholds()), validator_set.params().machines);
+    vet_machines(all.needs(validator_set.thresholds()), validator_set.params().machines)
+}
+
+fn vet_machines(needed: Machines, stated: Machines) -> Result<(), Rejection> {
     Rejection::at_most("the genesis's number of workers", needed.workers, stated.workers)?;
     Rejection::at_most("the genesis's link in Mbit/s", needed.link_mbit, stated.link_mbit)?;
     let name = "the genesis's number of blocks a second";
@@ -64,6 +67,16 @@ impl State {
         let own = self.pending_of(chain).filter(|it| !it.is_lent).map(Pending::work);
         let pending = Work { blocks: 0, ..own.sum() };
         Work::credit(&chain.covered(*allowance)).or_more(largest).or_more(pending)
+    }
+
+    /// Whether so many validators could take these chains, which have nothing pending.
+    pub(crate) fn would_fit(
+        &self,
+        machines: Machines,
+        chains: impl Iterator<Item = Chain>,
+    ) -> impl Fn(usize) -> bool {
+        let all: Work = chains.map(|chain| self.held(&chain, &chain.allowance())).sum();
+        move |size| vet_machines(all.needs(Thresholds::new(size)), machines).is_ok()
     }
 
     /// Whether all credits still fit, once this chain exists and has this allowance. One that takes

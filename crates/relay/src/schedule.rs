@@ -41,7 +41,7 @@ pub(crate) struct Schedule {
     next: Vec<Next>,
     spared: Spared,
     /// The last block that a gateway of an earlier release can have confirmed.
-    old_queue_end: u64,
+    pub old_queue_end: u64,
 }
 
 /// When an order's terms begin.

@@ -118,6 +118,7 @@ impl State {
                 }
                 (*from_ms, self.clock_ms())
             }
+            Attestation::Busy { slot } => return self.vet_busy(*slot),
             Attestation::Held { tick, chain, block } => {
                 return self.vet_held(validator_set.params(), *tick, chain, block);
             }
@@ -153,6 +154,7 @@ impl Draft<'_> {
                 state.raise_floor(params);
                 state.move_horizon(params);
             }
+            Attestation::Busy { slot } => state.note_busy(slot),
             Attestation::Held { ref chain, block, .. } => state.note_held(params, chain, block),
         }
         Ok(())

@@ -76,6 +76,7 @@ pub struct Sandbox {
     compiled: Arc<Compiled>,
     health: Arc<Health>,
     chain: Arc<str>,
+    patience: Duration,
 }
 
 impl Sandbox {
@@ -87,6 +88,7 @@ impl Sandbox {
             pool: Arc::new(Pool::new(program)),
             health,
             chain: Arc::default(),
+            patience: Duration::ZERO,
         }
     }
 
@@ -99,6 +101,12 @@ impl Sandbox {
     /// same rules: a block that took a worker over could else forge that chain's verdicts.
     pub fn serving(&self, chain: &str) -> Self {
         Self { chain: chain.into(), ..self.clone() }
+    }
+
+    /// The same sandbox, for a block that may take this long on the reference core. Its native code is not
+    /// given up sooner, however little fuel it has.
+    pub fn allowing(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
     }
 
     /// From now on, native code is kept in this folder too, which other sandboxes may share. Whoever

@@ -3,10 +3,13 @@
 //! Fuel bounds the interpreter's time, but not that of compiled code: an optimiser can move work out
 //! of an arm that is never paid for. So native code gets a limit by the clock. If it overruns that,
 //! or fails in any other way, the block is interpreted, and the verdict is the same.
+//!
+//! Whether a machine has that code is not the block's doing. So a run changes over whenever the
+//! code comes, and its interpreted time is held against it only if its rules cannot be compiled.
 
 use crate::{
     Rules, Sandbox, Spent,
-    spent::scaled,
+    spent::{scaled, unscaled},
     wire::{Answer, Form, Order, RunOrder},
     worker::Worker,
 };
@@ -25,6 +28,8 @@ const MOST_ANSWER_BYTES: usize = 1 << 12;
 const MOST_OUTBOX_BYTES: usize = MAX_SENT_BYTES + (1 << 20);
 /// A worker may have to be started for a run, so a shorter one earns no compiling.
 const SHORT_RUN: Duration = Duration::from_millis(5);
+/// One worker's death may be chance.
+const NATIVE_TRIES: u8 = 2;
 
 /// Ordinary rules take under 1 ns for each fuel, and as long to first touch each byte of memory.
 fn native_time(Limits { fuel, memory_bytes }: Limits) -> Duration {
@@ -42,7 +47,7 @@ pub struct Run {
     pub(crate) mail: Option<Box<Mail>>,
     worker: Option<Worker>,
     form: Form,
-    has_tried_native: bool,
+    native_tries: u8,
     cpu_time: Duration,
     /// In the attempts that were given up, and on the reference core in this one.
     earlier: Spent,
@@ -57,7 +62,7 @@ impl Run {
         bundle: Bytes,
         part: Part,
     ) -> Self {
-        let (worker, has_tried_native, cpu_time, earlier, attempt) = Default::default();
+        let (worker, native_tries, cpu_time, earlier, attempt) = Default::default();
         let form = Form::Module;
         Self {
             sandbox,
@@ -68,7 +73,7 @@ impl Run {
             mail: None,
             worker,
             form,
-            has_tried_native,
+            native_tries,
             cpu_time,
             earlier,
             attempt,
@@ -96,7 +101,12 @@ impl Run {
                 Some(Ok(outcome))
             }
             Err(fault) if self.is_native() => {
-                compiled.on_failure(&self.rules, &fault);
+                // The code is sound if it is only slow on this block, and other chains may share it.
+                if self.worker.as_ref().is_some_and(|it| it.used() > self.native_time()) {
+                    self.native_tries = NATIVE_TRIES;
+                } else {
+                    compiled.on_failure(&self.rules, &fault);
+                }
                 self.end_worker();
                 None
             }
@@ -128,7 +138,13 @@ impl Run {
     /// The same for the reference core, and how much of that counts against the block.
     pub fn spent(&self) -> Spent {
         let attempt = if self.is_native() { Spent::native } else { Spent::interpreted };
-        self.earlier.then(attempt(self.attempt))
+        let is_excused = !self.sandbox.compiled.is_hopeless(&self.rules);
+        Spent { is_excused, ..self.earlier.then(attempt(self.attempt)) }
+    }
+
+    /// After this long on this machine, native code is given up.
+    fn native_time(&self) -> Duration {
+        native_time(self.part.share(self.rules.limits)).max(unscaled(self.sandbox.patience))
     }
 
     /// Whether its last step ran compiled code.
@@ -137,11 +153,12 @@ impl Run {
     }
 
     fn slice(&mut self) -> io::Result<Option<Result<Outcome, Fault>>> {
-        let time = native_time(self.part.share(self.rules.limits));
-        // Code that comes while the run is young is worth beginning again for.
-        let wants_code = !self.has_tried_native && self.cpu_time < time / 3;
+        let time = self.native_time();
+        let is_overdue = !self.sandbox.patience.is_zero() && self.cpu_time > self.sandbox.patience;
+        let may_try_again = is_overdue && self.native_tries < NATIVE_TRIES && !self.is_native();
+        let wants_code = self.native_tries == 0 || may_try_again;
         if let Some(code) = wants_code.then(|| self.sandbox.compiled.code(&self.rules)).flatten() {
-            self.has_tried_native = true;
+            self.native_tries += 1;
             self.begin(Form::Native, code)?;
         } else if let Some(worker) = &mut self.worker {
             worker.set_stopped(false)?;

@@ -32,22 +32,31 @@ pub struct Spent {
     pub all: Duration,
     /// What is held against the block's declared time: the longest attempt, as compiled code.
     pub counted: Duration,
+    /// The longest attempt that really was compiled code.
+    pub native: Duration,
+    /// If it lacked such code, that was this machine's doing. Only `native` can then make the block late.
+    pub is_excused: bool,
 }
 
 impl Spent {
     /// Of a run that was only interpreted.
     pub fn interpreted(all: Duration) -> Self {
-        Self { all, counted: all / INTERPRETER_FACTOR }
+        Self { all, counted: all / INTERPRETER_FACTOR, ..Self::default() }
     }
 
     /// Of a run that was only native code.
     pub fn native(all: Duration) -> Self {
-        Self { all, counted: all }
+        Self { all, counted: all, native: all, is_excused: false }
     }
 
     /// With a later attempt at the same run.
     pub fn then(self, again: Self) -> Self {
-        Self { all: self.all + again.all, counted: self.counted.max(again.counted) }
+        Self {
+            all: self.all + again.all,
+            counted: self.counted.max(again.counted),
+            native: self.native.max(again.native),
+            is_excused: self.is_excused || again.is_excused,
+        }
     }
 }
 
@@ -57,6 +66,8 @@ impl std::iter::Sum for Spent {
         parts.fold(Self::default(), |sum, part| Self {
             all: sum.all + part.all,
             counted: sum.counted + part.counted,
+            native: sum.native + part.native,
+            is_excused: sum.is_excused || part.is_excused,
         })
     }
 }
@@ -86,9 +97,16 @@ fn next_factor(before: Option<f64>, mut sample: impl FnMut() -> f64) -> f64 {
     before.map_or(now, |before| now.max((before + now) / 2.0))
 }
 
+/// When the factor was last measured, and its value.
+static LATELY: Mutex<Option<(Instant, f64)>> = Mutex::new(None);
+
+/// The reference core's time as this machine's, as far as that has been measured.
+pub(crate) fn unscaled(time: Duration) -> Duration {
+    LATELY.lock().map_or(time, |(_, factor)| time.mul_f64(factor))
+}
+
 /// This machine's CPU time as the reference core's.
 pub(crate) fn scaled(time: Duration) -> Duration {
-    static LATELY: Mutex<Option<(Instant, f64)>> = Mutex::new(None);
     let lately = *LATELY.lock();
     let factor = match lately {
         Some((measured_at, factor)) if measured_at.elapsed() < BENCHMARK_LIFE => factor,
@@ -105,7 +123,7 @@ pub(crate) fn scaled(time: Duration) -> Duration {
 fn neither_the_interpreter_nor_an_attempt_that_was_given_up_makes_a_block_late() {
     let ms = Duration::from_millis;
     let crashed_and_interpreted = Spent::native(ms(90)).then(Spent::interpreted(ms(1200)));
-    assert_eq!(crashed_and_interpreted, Spent { all: ms(1290), counted: ms(90) });
+    assert_eq!(crashed_and_interpreted, Spent { all: ms(1290), ..Spent::native(ms(90)) });
     assert_eq!(Spent::interpreted(ms(16_000)).counted, ms(1000));
     assert!(scaled(ms(100)) <= ms(100), "a fast machine is no stricter");
 }

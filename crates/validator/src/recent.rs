@@ -35,6 +35,11 @@ impl<K: Ord + Clone, V> Recent<K, V> {
         }
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(&K) -> bool) {
+        let gone = Vec::from_iter(self.values.keys().filter(|key| !keeps(key)).cloned());
+        gone.iter().for_each(|key| self.remove(key));
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.values.get(key)
     }

@@ -2,7 +2,9 @@
 
 import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
+import { setTimeout as sleep } from "node:timers/promises";
 import solc from "solc";
+import { TransactionReceiptNotFoundError } from "viem";
 
 /** @import {Abi, Account, Address, Chain, Hex, PublicActions, TransactionReceipt, Transport, WalletClient} from "viem" */
 /** @typedef {WalletClient<Transport, Chain | undefined, Account> & PublicActions} Client */
@@ -10,6 +12,7 @@ import solc from "solc";
 /** @typedef {{abi: Abi, address: Address}} Contract */
 
 const require = createRequire(import.meta.url);
+const PATIENCE_MS = 180_000;
 
 /** @type {(path: string) => {contents: string}} */
 function source(path) {
@@ -37,9 +40,23 @@ export function compile(...paths) {
   return Object.fromEntries(all.map(([name, { abi, evm }]) => [name, { abi, bytecode: `0x${evm.bytecode.object}` }]));
 }
 
+/**
+ * viem's own wait looks once at each new block. anvil can show a block before its receipts, and then makes no other.
+ * @type {(client: Client, hash: Hex) => Promise<TransactionReceipt>}
+ */
+async function receiptOf(client, hash) {
+  for (const end = Date.now() + PATIENCE_MS; ; await sleep(client.pollingInterval)) {
+    try {
+      return await client.getTransactionReceipt({ hash });
+    } catch (error) {
+      if (!(error instanceof TransactionReceiptNotFoundError) || Date.now() > end) throw error;
+    }
+  }
+}
+
 /** @type {(client: Client, hash: Hex) => Promise<TransactionReceipt>} */
 async function succeeded(client, hash) {
-  const receipt = await client.waitForTransactionReceipt({ hash });
+  const receipt = await receiptOf(client, hash);
   if (receipt.status !== "success") throw new Error(`the transaction ${hash} has reverted`);
   return receipt;
 }

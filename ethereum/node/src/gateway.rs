@@ -116,7 +116,7 @@ impl Gateway {
         cpu_ms: Option<u64>,
     ) -> Result<Status> {
         let chain = format!("{}/chains/{}", self.url, self.chain);
-        let prepare = self.http.post(format!("{chain}/prepare?parent={parent}"));
+        let prepare = self.http.post(format!("{chain}/prepare?parent={parent}&current=false"));
         let bundle = self.send(prepare.body(body))?;
         let url = format!("{chain}/blocks?parent={parent}&head={head:x}&current=false");
         let post = self.http.post(url).query(&[("cpu_ms", cpu_ms)]);
@@ -131,7 +131,10 @@ impl Gateway {
 
     /// The header of a final block, once it has a proof.
     pub fn proven(&self, number: u64) -> Result<Header> {
-        let url = format!("{}/chains/{}/final/{number}?wait_ms={WAIT_MS}", self.url, self.chain);
+        let url = format!(
+            "{}/chains/{}/final/{number}?quick=true&wait_ms={WAIT_MS}",
+            self.url, self.chain
+        );
         self.verified(AnyProof::from_json(&self.send(self.http.get(url))?)?, number)
     }
 

@@ -1,6 +1,6 @@
 //! The checks that Ethereum's own vectors test. They leave the timestamp to the caller.
 
-use crate::{Flaw, require, signer, state::State, witness::Witness};
+use crate::{Flaw, precompiles, require, signer, state::State, witness::Witness};
 use alloc::borrow::Cow;
 use alloy_consensus::proofs::{
     calculate_receipt_root, calculate_transaction_root, calculate_withdrawals_root,
@@ -111,7 +111,7 @@ impl<'a> Body<'a> {
     /// The header with all that follows from running the block.
     #[inline(never)]
     fn run(&self, chain_id: u64, fork: Fork) -> Result<Header, Flaw> {
-        revm::precompile::install_crypto(signer::Host);
+        revm::precompile::install_crypto(precompiles::Host);
         let (Block { header, body }, blobs) = (&self.block, fork.blobs());
         let withdrawals = body.withdrawals.as_ref().ok_or("the withdrawals are missing")?;
         let env = EvmEnv::for_eth_block(header, fork, chain_id, Some(blobs));

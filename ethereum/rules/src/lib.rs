@@ -9,6 +9,7 @@ extern crate alloc;
 pub mod ethereum;
 #[cfg(target_arch = "wasm32")]
 mod guest;
+mod precompiles;
 mod signer;
 mod state;
 pub mod trie;

@@ -15,7 +15,7 @@ that was slow, and all the tuning was in the replicated state. We saw two ways o
 - **Keep the claims, and make them small.** A validator's claims share a Merkle multiproof, and entries for one
   block share their serial. The code is in [experiments/claims-on-the-relay-chain](../../../experiments/claims-on-the-relay-chain).
 - **Collect tickets and approvals off the relay chain,** and order only finished certificates.
-  [docs/protocol.md](../../../docs/protocol/approval.md#adding-checkers-without-a-cascade) describes it.
+  [docs/protocol.md](argument-approval.md#adding-checkers-without-a-cascade) describes it.
 
 [A model](../../../experiments/approval-models) said that the two would tie on the wait, and that collectors would save checks
 and a third of the relay chain's bytes. It also ruled out opening tranches by a timer alone, which took 4.5 s and 68 checks

@@ -3,7 +3,7 @@
 ## The problem
 
 Capacity goes by the time that a block declares. Nothing held a block to it, so an owner and two lying backers could use 12 s of fuel for a reserved millisecond.
-[Fuel cannot bound time](../../bugs/bug-280-far-jumps.md), and a clock cannot give a verdict. [The protocol](../../../docs/protocol/lapses.md) has what we built.
+[Fuel cannot bound time](../../bugs/bug-280-far-jumps.md), and a clock cannot give a verdict. [The protocol](argument-lapses.md) has what we built.
 
 All figures are simulated seconds of one seed, unless it says otherwise.
 

@@ -4,7 +4,7 @@ summary: "Collectors plan a long run without the slowest checkers, and replace f
 
 # Slow checkers are planned for, and late ones are not all replaced
 
-[The protocol](../../../docs/protocol/approval.md#adding-checkers-without-a-cascade) has the rules.
+[The protocol](argument-approval.md#adding-checkers-without-a-cascade) has the rules.
 
 ## A slow tenth set the wait of long runs
 

@@ -1,6 +1,6 @@
 # No-shows are replaced after half the time, and silent holders sooner
 
-[The protocol](../../../docs/protocol/approval.md#adding-checkers-without-a-cascade) has the rules, and [the experiment](../../../experiments/hash-approvals/README.md) the commands.
+[The protocol](argument-approval.md#adding-checkers-without-a-cascade) has the rules, and [the experiment](../../../experiments/hash-approvals/README.md) the commands.
 All figures are simulated seconds from when a block was due, of one seed unless there are two. Other changes landed between the groups of rows, so compare within a group.
 
 ## The problem

@@ -1,7 +1,7 @@
 # A quorum signs the approved block
 
 **The problem.** An approved block went through the relay chain a second time, to be ruled final. That was 0.45 s of a small block's 1.56 in the simulator, and far more whenever a leader stalled.
-[R24](../../../docs/protocol/quick-proofs.md) lets a quorum promise that ruling in three hops.
+[R24](argument-quick-proofs.md) lets a quorum promise that ruling in three hops.
 
 ## What each change gains
 

@@ -38,3 +38,22 @@ So where the chosen rule acts, it saves a third of the checks, and costs up to 0
 - **Words from checkers** ("I have begun", "I decline") were not built. In a burst every queue is over a second, so all would decline, and a liar says that it has begun.
 
 **`scenarios/uneven.toml` is not cured.** Its slowest links cannot carry their share, and its first half is slower than a check should be, where the old rule already applied.
+
+## A second try
+
+We traced every call, among 600 for one burst and among 300 for three. Few of the surplus checks come from the first team's no-shows. Most come from one collector of a later team, who calls 30 to 80 at once, some of them after a certificate exists.
+R6 needs 3.3 more approvals for each further six tickets. So each missing checker takes over two replacements, and if those are expected to fail as often, a third missing takes the whole ceiling.
+
+Simulated among 300, with one seed ([the patch](../../../experiments/later-teams/README.md)). A certificate had about 51 approvals.
+
+| | checks a block | mean, p99 wait, s |
+|---|---|---|
+| As it is, on two commits | 77.0; 70.8 | 7.5, 12.3; 7.5, 12.6 |
+| A collector that was shown a certificate calls nobody, and checkers put that block last | 72.0 | 7.3, 13.4 |
+| And later teams gather tickets for longer | 79.0 | 7.3, 12.1 |
+
+**We had guessed that later teams call so many because they have heard too little.** When they waited, they made the same calls for no-shows: a third of the first checkers really were still fetching.
+Among 600, a least wait of 3 s for no-shows made 69.7 checks for 73.3 in the first burst, with the same waits. Over three bursts the code before this try made 131.
+
+**Within one block no rule can do it.** A third who are slow look just like a third who lie, and whatever the slow ones say, liars can say too. So whoever waits for the one waits as long for the other.
+Only memory can tell them apart, such as who has signed the last hundred certificates. Liars would then have to work for each delay, but could still save it for the slowest 1% of the blocks. That was not built.

@@ -1,6 +1,6 @@
 # Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes
 
-[The protocol](../../../docs/protocol/approval.md) has what we built, and [the experiment](../../../experiments/hash-approvals/README.md) the other design and the commands.
+[The protocol](argument-approval.md) has what we built, and [the experiment](../../../experiments/hash-approvals/README.md) the other design and the commands.
 Simulated figures are of one seed, with a machine of 8 cores for each validator.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Small blocks are fetched as parcels from depots, and large ones still from their holders
 
+Large ones have since got [wide parcels](wide-parcels.md), which also changed the proof and when depots are stocked.
+
 **The problem.** Among 600 validators a check asked 209 holders, which is 418 messages. The aim was under 150. [Fetching a height's blocks together](fetching-together.md) reached only 310,
 because a checker has one or two of a height's small blocks, and large ones got slower.
 

@@ -6,7 +6,7 @@ summary: "The relay chain keeps a budget for work in flight, and under overload 
 
 # Admission by a budget and by credit
 
-[protocol.md](../../../docs/protocol/compute.md#overload) has the rule and its bound. Simulated figures are exact, and
+[protocol.md](argument-capacity.md#overload) has the rule and its bound. Simulated figures are exact, and
 come from the files in [experiments/overload](../../../experiments/overload). All are from before approvals
 moved to collectors, unless it says otherwise.
 

@@ -5,7 +5,7 @@ summary: "The relay chain lends idle capacity in turns, from a pool that counts 
 # Lending idle capacity
 
 **The problem.** A chain at four blocks a second grew sixfold for a minute, alone on a devnet, and its p99 was 41 to 46 s. Its rate allowed twice its reservation, however idle the machines were.
-[The protocol](../../../docs/protocol/compute.md#lending) has the rules.
+[The protocol](argument-capacity.md#lending) has the rules.
 
 ## One bucket, or a floor and a grant?
 
@@ -46,3 +46,25 @@ Four real validators on three cores of a busy machine, in an optimized debug bui
 Simulated among 600, `peaks/busiest-peak` carried 42 s of execution a second **with the pool of 36 s,** where the rate allowed a calculated 19. The steady chains' p99 was 3.05 s, and no accepted block waited over 15.6 s. With 24 s it has not been played. The credits then bind, at a calculated 30 s a second.
 
 **It costs** about 330 lines in the relay, and 8 bytes in a chain's proof.
+
+## Backers work ahead
+
+In a network that is sold out, a borrower's throughput is its credit over the time for which a block holds it. Backers counted that from the hand-in, although the pool bounds only what is pending.
+
+| option | why, or why not |
+|---|---|
+| Lent blocks lapse at 1.25 times their time, and the pool has 38 s | The floors alone fill the pool if they overrun, so every block of a borrower would need that limit. Honest blocks could then lapse by noise, which loses their place. Not built |
+| **Backers take a prompt borrower's blocks up to 1.6 credits** | The relay chain includes no more than before. Those blocks have no grant yet, so under attack they wait longer from acceptance: a calculated 38 s for all |
+
+In one simulated run each of [`credit-bound`](../../../experiments/lax-backers/credit-bound.toml), among 13, 39 blocks became final in 6 s where 32 had, and the longest wait from acceptance went from 14 to 16 s. With it, `peaks/hogs-at-the-peak` took at most 29 s from acceptance.
+
+**The peak among 600** was [measured later](../../measurements/the-meters-targets.md), at 40 s a second. Its limits for `busiest-peak`, all calculated:
+
+| limit | s of execution a second |
+|---|---|
+| 26 chains with 5 blocks of 2 s, each held for 7 s from its hand-in | 37 |
+| The same with 8 blocks | 59 |
+| Seven workers, at 57 checks and 3 backers a block | 70 |
+| The same at 84 checks, which the prototype had at its peak | 48 |
+
+So 60 needs the surplus checks gone as well. The prototype, with as much under way, carried 50.

@@ -10,7 +10,7 @@ since: "**Replaced** by [admission](admission.md)."
 The throttle described here has been replaced by [a budget on the relay chain](admission.md).
 
 With a third of the CPU that it needed, a network of 600 [all but stopped](../../measurements/cpu-at-600.md). We wanted
-it to refuse the surplus and finish what it takes. [protocol.md](../../../docs/protocol/compute.md#overload) has
+it to refuse the surplus and finish what it takes. [protocol.md](argument-capacity.md#overload) has
 the rule that followed it, and [experiments/overload](../../../experiments/overload) the runs.
 
 Each row below is one run. **Other work used the same cores throughout**, so goodput varies a lot

@@ -16,7 +16,7 @@ belongs there, so I first sorted them.
   encoding: `GROUP_SIZE`, `MAX_CANDIDATES`, `TAG_BYTES`. They stay where the rule is.
 - **Resource bounds** limit what somebody else can make this machine spend: the length of a queue, the
   price of a request, the life of a connection. They stay beside the resource, because that is where a reader
-  asks "who can fill this?". [The table of resources](../../../docs/resources.md) has those that a peer or a client meets.
+  asks "who can fill this?". [The table of resources](who-pays.md) has those that a peer or a client meets.
 - **Tuning** says who works when, and how long to wait. A wrong value costs only time. It belongs in
   `lattice_policy::Config`.
 

@@ -56,7 +56,7 @@ What can do both is to take away the second world, by helping the one who was le
 
 ## Complaints, which are in the product
 
-[The protocol](../../../docs/protocol/relay-chain.md#a-hurry) has the rules. These are a hostile turn's milliseconds in `consensus/stalls`: 19 validators, round trips of 100 ms, and six liars who cast no votes.
+[The protocol](argument-relay-chain.md#a-hurry) has the rules. These are a hostile turn's milliseconds in `consensus/stalls`: 19 validators, round trips of 100 ms, and six liars who cast no votes.
 Each is the median of six turns, before the next leader collected votes. Without a hurry, a stalled turn takes the deadline of 1,700 and a round of votes.
 
 | the leader | a turn |

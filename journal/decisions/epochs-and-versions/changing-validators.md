@@ -1,6 +1,6 @@
 # A set of validators never changes: it founds a successor
 
-[The protocol](../../../docs/protocol/epochs.md) has the rules, R13 to R18. This page has the choices behind them.
+[The protocol](argument-epochs.md) has the rules, R13 to R18. This page has the choices behind them.
 
 ## Choices
 

@@ -53,3 +53,11 @@ time-outs before, and three seeds broke the test's limit of 60. It now takes 10 
 
 Four unit tests also relied on the draw that one genesis hash happened to give. They now build the
 situation that they need, with `Net::include_drawn` or by picking backers who have left the group.
+
+## Damage is not another version
+
+This holds for version 4. Checksums tell the two apart. A validator restores damaged or missing data from its peers. Its record of votes is kept in two files, so it is fenced only if both are damaged.
+A record that cannot be read at all makes the start wait. One that passes its checksum and cannot be decoded was written by other software, so the validator does not start.
+A file of untaken messages has its version in the byte after its checksum.
+
+A validator that computes another root than a relay block states logs both, and counts it in `lattice_log_root_mismatches_total`. If a quorum finalizes that block, the validator stops.

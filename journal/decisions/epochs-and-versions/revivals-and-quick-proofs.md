@@ -1,6 +1,6 @@
 # A revival keeps every block that has a certificate, and runs none
 
-[The protocol](../../../docs/protocol/revivals.md) has the rule.
+[The protocol](argument-revivals.md) has the rule.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A stopped network's keys close it, for a successor that keeps all they can show
 
-[The protocol](../../../docs/protocol/revivals.md) has the rule, R23. This page has the choices behind it.
+[The protocol](argument-revivals.md) has the rule, R23. This page has the choices behind it.
 
 ## The problem
 

@@ -35,8 +35,22 @@ A hostile chain could fill its share with replies and then stop every block that
 - `lattice submit` remembers nothing, so it reads the receivers' mailboxes whenever its chain has ever sent over 64 messages.
 - No format has changed. The product gained about 370 lines.
 
+## Validators enforce it
+
+The reckoning bound only honest producers. These ways to bind the others were weighed, and the last was built.
+
+| option | why not |
+|---|---|
+| A grant of message bytes from the meter | A rate bounds nothing that a dead receiver never takes |
+| One counter for each sender in the relay state, which receivers' headers lower | A skip knows no bytes, so a hostile receiver could stop an honest sender for good. A block that has got 200 could be refused |
+| Keepers attest what is untaken | Liars are half of some senders' twenty |
+| **A ledger in the sender's own mailbox, and receipts in its envelopes** | It is part of R21, so the producer knows the verdict before it signs. No header and no relay rule changes |
+
+The ledger has runs of at least 1 MiB, so a pair has at most 17, and a receipt can leave up to 1 MiB counted that was taken. Letters are not used as receipts, or two gateways that take the same messages would make different mailboxes.
+An envelope that sends nothing has the same bytes as before. One that sends without counting is valid only within the queue that its chain has brought from an earlier release, since those blocks were confirmed. The producer's own reckoning stays, as it alone counts those.
+
 ## What remains
 
-- A sender's own hostile or old producer can overfill the room. `only_copy` then counts the messages without a keeper.
+- An old producer can have overfilled the room, and a hostile one can within that one queue. `only_copy` then counts the messages without a keeper.
 - Whoever can make a chain send to many dead chains can shrink what is left for the others. Twelve full ones leave about 4 KiB.
 - A backlog beyond 16 MiB from an earlier release stays as it was.

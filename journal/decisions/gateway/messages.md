@@ -3,7 +3,7 @@
 ## The problem
 
 No token could move between chains, and rules could not know the time. The goals were that 99% of small messages are final on their receiver within 6 s at round trips of 100 ms,
-and that sixty chains of 100 messages a block add at most a tenth to the wait. [The protocol's page](../../../docs/protocol/messages.md) has the result.
+and that sixty chains of 100 messages a block add at most a tenth to the wait. [The protocol's page](argument-messages.md) has the result.
 
 The design was older than confined workers, chain proofs and epochs as they were built. These choices were made by argument, and only the chosen side was built.
 

@@ -9,7 +9,7 @@ summary: "The gateway's decisions move into one state machine without I/O, which
 154 of the last 316 bug pages name the gateway. It has 17 background tasks, and decides a post up to three times, since any await may outdate the decision.
 The simulator could not play it, and had a producer of its own. So each of those bugs was found by reading, or on real processes in real time.
 
-[The manual](../../../docs/gateway.md) describes the core. This page has the choices, and what the switch has left open.
+[The manual](the-core-in-full.md) describes the core. This page has the choices, and what the switch has left open.
 
 ## The choices
 
@@ -51,7 +51,7 @@ The rows are from the tests in `crates/producer/tests`, on a scripted edge.
 ### A new block needs only a glance
 
 On real processes a look took three round trips, and not the one that we had scripted. A busy chain changes with every relay block, so each voucher waited for one, and then needed a proof.
-But what had changed was only the gateway's own blocks, which are in no new block's way. So validators [outline their uncertain states](../../../docs/gateway.md#what-each-answer-rests-on) at once.
+But what had changed was only the gateway's own blocks, which are in no new block's way. So validators [outline their uncertain states](the-core-in-full.md#what-each-answer-rests-on) at once.
 
 | `fast_chain`, a block due each 100 ms, 4 validators 100 ms away | median post | blocks in a minute |
 |---|---|---|
@@ -125,7 +125,7 @@ One scripted test failed: a first block of 2 s went to more than five backers. T
 
 ## The switch
 
-[The manual](../../../docs/gateway.md#the-edge) describes the edge, and [another page](the-log-on-disk.md) its log.
+[The manual](the-core-in-full.md#the-edge) describes the edge, and [another page](the-log-on-disk.md) its log.
 
 The black-box cases found what the seeds had never demanded of the core. It had to learn these:
 
@@ -146,5 +146,6 @@ An old queue is not converted, but posted to the core. Its blocks have no lines,
 ### Left open
 
 - **The real gateway does not run the core's office.** It keeps `gateway/src/mail`.
-- **The library and `lattice submit`** still run `client/src/deliver/driver.rs`. `Client::deliver` takes a signed header, and may have no key, so it needs a post that brings its header.
 - The simulator's edge is still a model, with another log.
+
+[Another page](what-is-not-on-the-core.md) says why, and how the library has come to share the core's delivery.

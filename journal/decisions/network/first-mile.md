@@ -57,3 +57,21 @@ If the connection had worked within a second and stalled on a large write, later
 
 About 600 lines, one `unsafe` call for `TCP_INFO`, and one such call for each 50 ms in which a connection has bytes in flight.
 Only Linux has the watchdog and the stripes. A path that drops only large *answers* is not noticed. Downloads are not striped, and validators' own links are untouched. CUBIC was not played, since the rows use Reno.
+
+## The drill had none of this
+
+With 0.5% lost among 500 machines, saving [rose from 1.4 to 2.5 s](../testing/five-hundred-machines-on-version-4.md#with-loss-saving-slows-from-burst-to-burst) burst after burst. The drill's producers opened bare sockets of their own, so they neither asked for BBR nor saw a loss.
+Each kept one warm connection of CUBIC, whose window every loss lowers. By the formula above, packets of 14.5 kB level off at 2.5 MB/s, or 2.1 s for a bundle, which fits. A chunk has three packets, and cannot slow down so.
+They now use the library's sockets. The cause was found by reading and by that sum: our kernel has no `netem`, and no run has confirmed it yet.
+
+### Confirmed on 16 machines
+
+Eight chains of 5 MiB ran for 43 s, 100 ms apart, with 0.5% of packets lost each way and CUBIC as the system's default. Each row is one run of 64 blocks, and the first was on other machines.
+
+| the producers' sockets | the typical upload, s | the wait, p50 | the longest |
+|---|---|---|---|
+| bare | 1.23 | 2.84 | 4.73 |
+| the library's, where BBR is refused, so with stripes | 0.80 | 2.54 | 3.29 |
+| the library's, with BBR | 0.27 | 1.85 | 2.60 |
+
+**A producer behind the drill's emulated link still has bare sockets,** so the first row is what a scenario with `[network]` meets. That keeps BBR out of the reference, where the drill is root. Play loss without `[network]`.

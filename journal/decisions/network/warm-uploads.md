@@ -24,7 +24,7 @@ It is a hint, and the usual hand-in remains the plain way:
   taken is still sent, which is about two round trips' worth.
 - If the open request breaks, the block goes the usual way at once. If it is silent, the delivery turns to other backers after the usual time.
 - After a refusal or a failure, that backer gets only usual hand-ins for 15 s, or until one is saved. So overload costs one unasked bundle for each backer and saved block, and not one for each try.
-- The validator drops padding as it comes, and reserves nothing before a header has been checked. [The limits](../../../docs/resources.md) are listed with the others.
+- The validator drops padding as it comes, and reserves nothing before a header has been checked. [The limits](../code/who-pays.md) are listed with the others.
 
 ## The gain
 

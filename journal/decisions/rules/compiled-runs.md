@@ -10,7 +10,7 @@
 | Cranelift within limits, or else wasmi | 1.0 | those limits | **chosen** |
 
 The first three rows are from a spike. Since [a module counts its own fuel and stack](metered-modules.md), the engine is no part of the protocol.
-So a clock may choose it, where a clock must never choose a verdict. [The protocol](../../../docs/protocol/compute.md#workers) has the limits.
+So a clock may choose it, where a clock must never choose a verdict. [The protocol](../capacity/argument-capacity.md#workers) has the limits.
 
 All hostile shapes get the interpreter's verdict, at 8 KiB and at 2 MiB. Of the 37 large ones that are admitted, 9 ran out of memory while compiling, 4 out of time, and the native code of one was given up.
 

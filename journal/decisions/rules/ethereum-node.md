@@ -46,7 +46,7 @@ ethrex's JSON-RPC went with its store, and so did its network crates and OpenSSL
 | Making the genesis with our trie, once: a million accounts | 200 s | 22 |
 | Hashing receipts beside the state | no gain could be seen | |
 
-On 32 quiet cores, with 2,300 swaps a second for 15 s, ethrex's store finalized 1,886 to 1,934 a second, and was back 7.2 to 9.2 s after a kill. [Today's figures](../../../ethereum/README.md#speed) are from the same sitting, in turns with those, but from loads of 120 s.
+On 32 quiet cores, with 2,300 swaps a second for 15 s, ethrex's store finalized 1,886 to 1,934 a second, and was back 7.2 to 9.2 s after a kill. In the same sitting ours kept up for 120 s, with a p99 of 3.8 to 4.9 s.
 
 ## Speed, and its limits
 
@@ -80,5 +80,59 @@ The rules also refuse a fee of over 64 bits, and a block that is not in its shor
 - No route gives a body without its envelope, and no page spells the envelope out. A follower needs the crate `lattice-mail`.
 - `lattice devnet --chain` cannot set limits or keep an archive, so `lattice-evm devnet` registers the chain and starts a gateway itself.
 - The SDK's macro fixes an allocator that never frees, so the module has its own exports.
-- A gateway serves no quick proof by number yet, so `finalized` waits for the relay chain's.
+- A gateway served no quick proof by number. It now does, and `finalized` follows that.
 - `lattice submit --head` still runs rules that read the time, so the test's forger goes through a gateway.
+
+## Precompiles as a host function
+
+P-256 did 4.6 Mgas/s in the module, BLS12-381 12 to 14 and BN254 22 to 27. So each gas had to be charged 20 ns, a transaction could verify only 300 passkeys, and the worst case was 340 ns a gas.
+
+| option | |
+|---|---|
+| Our own glue on blst, aws-lc and arkworks | About 400 lines of unsafe code, whose edge cases decide verdicts |
+| One import for each precompile, in Ethereum's padded form | The library's entry points go through a global that the rules replace, so the rules could not be tested natively |
+| **One import `curve`, on `revm-precompile`'s own arithmetic** | **Chosen.** Ethereum's tests now pass through the same glue. It adds 57 crates to the lock file, and its version is pinned |
+
+`ethereum/tests/costs.mjs` then gave these, in ns a gas, on a machine with four times as many busy threads as cores. Each is the best of three runs of 4 million gas.
+
+| | ns | | ns |
+|---|---|---|---|
+| P-256 | 9 | BN254 | 11 to 17 |
+| BLS12-381 | 8 to 11 | KZG | 24 |
+| The slowest opcodes but `MULMOD` | 12 | `MULMOD`; BLAKE2 | 15; 17 |
+| `MODEXP` of 32 bytes | 18 to 24 | `MODEXP` of 256 bytes or more | 26 to 34 |
+
+**The target of 40 Mgas/s is met for all but long `MODEXP`,** which stays in the module. That one also takes 1,100 fuel a gas, where the old budget assumed at most 800. The inquiry would have caught such a block.
+The charge is now 12 ns a gas, and six kinds of work pay more. That gives swaps three fifths more room in a block.
+
+The module is rebuilt in the long tier, and must equal the committed one.
+
+## The gateway's two waits
+
+The loads had not been measured since swaps got more room. The node's log of each block showed two waits, both in `/prepare`.
+
+**The gateway interpreted the module.** Validators compile a chain's rules when it is registered, but a gateway only once slow runs had earned that. Empty blocks never do, so the first three busy blocks took 1.2 to 1.7 s each, in turn.
+The earlier guess had blamed the validators. Now the first `/prepare` starts the compiler.
+
+**Each `/prepare` took a full look,** which is three round trips on a busy chain, although the node's post then waived its own. At 100 ms a post took 0.45 to 0.6 s, and the next block waited as long, already built.
+Now it takes `current=false` too. A glance would keep the default's promise, but still costs a round trip, and is a change to the core. It was not built.
+
+db9eea03 and these two changes ran in turns on 32 cores. The first change alone acts on the swaps, which have no delay and whose later seconds did not move. The second is the only one that acts on a warm gateway.
+
+| three runs each, in s | db9eea03 | with both |
+|---|---|---|
+| Swaps: the longest wait in the first 10 s | 3.19, 3.20, 2.92 | 0.98, 0.98, 1.62 |
+| Swaps: the longest in the other 110 s | 0.99, 0.99, 1.02 | 1.03, 1.01, 2.07 |
+| Swaps: p99 | 2.74, 2.72, 2.56 | 0.95, 0.94, **1.93** |
+| Among 64: median | 2.26, 2.28, 2.24 | 1.49, 1.48, 1.47 |
+| Among 64: p99 | 2.95, 3.16, 3.90 | 2.89, 2.82, 2.27 |
+
+In the third run with both, the machine's cores waited 127 s for their host, against 1 to 16 in the others. Its swaps missed the aim of 1.5 s throughout, so they have little room on a slower machine.
+Among 64, the longest wait before the kills fell from 2.8 to 1.7 s. After them the tail is the relay's, and the ranges of the p99 nearly touch.
+
+**What is left.** A transaction waits up to 250 ms for its block. That is then built, run by the gateway, run by backers and run by checkers, one after another.
+At the spike's 4,950 swaps a second, the three runs of 575 swaps take 350 ms. With 125 ms for the mean wait, that is a floor of 0.48 s before any building or relay block, against a median of 0.75.
+A shorter interval would shrink each term, for more bytes of witness. It was not tried.
+
+On a busy Xeon, building 750 swaps took 250 ms and preparing them 280, so either would be the limit near 2,700 a second. Blocks there ended at 3.08 MB, since the node keeps room for the next transaction's worst case.
+A gateway keeps no compiled code on disk, so one that restarts under load still interprets for a few seconds.

@@ -4,7 +4,7 @@
 They had one cause. The relay chain cannot see a gateway's queue, so it kept up to 32 sets of outgoing rules, with spans, stamps and floating starts. The time bypassed all that, and the command derived times and means from old values.
 Each fix added a guess: [303](../../bugs/bug-303-a-fifth-upgrade.md) led to [2182](../../bugs/bug-2182-an-idle-chains-upgrade.md), and 1871 to 1890, 2000 and 2001.
 
-[The protocol](../../../docs/protocol/compute.md#terms) has the rule and its argument.
+[The protocol](../capacity/argument-capacity.md#terms) has the rule and its argument.
 
 ## When may a block under new terms be confirmed?
 

@@ -11,7 +11,7 @@ A validator learnt what it owed by reading its peers' inventories. Any start may
 Savings, notes of released chunks and allowances kept liars from filling its disk. Bugs 66, 85, 90, 198 and 199 were all there.
 Even a healthy run of 600 validators on one machine spent 3% of its CPU on inventories.
 
-[docs/protocol/disks.md](../../../docs/protocol/disks.md) has the rules that replace this. Below are the choices. They were argued unless a figure is given.
+[docs/protocol/disks.md](argument-disks.md) has the rules that replace this. Below are the choices. They were argued unless a figure is given.
 
 ## One count, or a count and a clock
 

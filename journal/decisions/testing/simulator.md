@@ -188,3 +188,18 @@ time, six blocks at once. Two minutes later it still listed 406 as missing. Fewe
 up on real blocks whose holders are slow. So each such block now makes room for one more at once, up
 to 32, and rebuilds are bounded in bytes rather than in number. That repair now takes about 95 s, the
 real chunks under 60. It still grows with the length of the flood.
+
+## Notes for whoever changes version 4
+
+- A loop that grows with the load costs simulated time only if it counts its turns with `probe::visiting`.
+- With `--rented`, the simulator came within a tenth of the reference load's wait on 500 real machines.
+- Each seed has a chain with two gateways, which meet power cuts, old disks, upgrades and changes of validators, while teams post, repeat and fail over. The checker demands that every 200 ends, that no body is final twice, and that no refusal is false. `lattice-sim --gateways` plays small networks with little else.
+- The strategy `no-hints.toml` drops every message that only saves time. A test fails if a new kind of message is neither dropped there nor listed as needed.
+
+| promise | its own tests |
+|---|---|
+| A saved block lasts 24 hours. | `retention`, `durability`, `repair` |
+| No invalid block is final. | `inclusion`, `approval`, `attacks` |
+| Disputes end, and punish no honest validator. | `disputes`, `lapses` |
+| A restart contradicts no vote. | `restarts`, `old_disks`, `fenced` |
+| Finality trails by under 60 s. | `stalls`, `leaders`, `floods`, `overload` |

@@ -3,7 +3,7 @@
 use crate::{Behaviour, outbound::Outbound};
 use lattice_net::{Lane, To};
 use lattice_policy::{Config, assignment};
-use lattice_protocol::{Approval, Assignment, Serial, Tickets, ValidatorIndex, encode};
+use lattice_protocol::{Approval, Assignment, SeatNumber, Tickets, ValidatorIndex, encode};
 use lattice_relay::{Pending, State};
 use lattice_validator::wire::Message;
 
@@ -12,20 +12,20 @@ const TICK_MS: u64 = 100;
 
 impl Outbound {
     /// A liar that holds its approvals back shows their tickets instead, so that it is counted on.
-    pub fn send_approvals(&self, to: To, mut all: Vec<(Serial, Approval)>) {
+    pub fn send_approvals(&self, to: To, mut all: Vec<(SeatNumber, Approval)>) {
         let liar = &self.liar_state;
-        let is_allied = |serial| {
+        let is_allied = |seat| {
             let state = liar.state.lock();
-            state.as_ref().and_then(|s| s.pending_at(serial)).is_some_and(|b| liar.is_allied(b))
+            state.as_ref().and_then(|s| s.seated(seat)).is_some_and(|b| liar.is_allied(b))
         };
         if liar.does(Behaviour::TrickleForgeries) {
-            for (_, one) in all.iter_mut().filter(|(serial, _)| !is_allied(*serial)) {
+            for (_, one) in all.iter_mut().filter(|(seat, _)| !is_allied(*seat)) {
                 one.signature = one.signature.negated().unwrap_or(one.signature);
             }
         }
         let holds_back = liar.does(Behaviour::NoShow) || liar.does(Behaviour::LateApproval);
-        let (prompt, held): (Vec<_>, Vec<_>) = all.into_iter().partition(|(serial, _)| {
-            !holds_back || liar.does(Behaviour::ApproveBlindly) && is_allied(*serial)
+        let (prompt, held): (Vec<_>, Vec<_>) = all.into_iter().partition(|(seat, _)| {
+            !holds_back || liar.does(Behaviour::ApproveBlindly) && is_allied(*seat)
         });
         if !prompt.is_empty() {
             self.send_message(to.clone(), &Message::Approvals(prompt));
@@ -33,7 +33,7 @@ impl Outbound {
         if held.is_empty() {
             return;
         }
-        let ticket = |(serial, one): &(_, Approval)| (*serial, one.assignment.clone());
+        let ticket = |(seat, one): &(_, Approval)| (*seat, one.assignment.clone());
         self.send_message(to.clone(), &Message::Assignments(held.iter().map(ticket).collect()));
         if !liar.does(Behaviour::NoShow) {
             let due_ms = liar.now_ms() + Config::default().no_show_least_ms - TICK_MS;
@@ -42,9 +42,9 @@ impl Outbound {
     }
 
     /// Calls whoever shows a ticket, for every block.
-    pub fn over_call(&self, from: ValidatorIndex, all: &[(Serial, Assignment)]) {
-        let serials = all.iter().map(|(serial, _)| *serial).collect();
-        self.send_message(To::One(from), &Message::Calls(serials));
+    pub fn over_call(&self, from: ValidatorIndex, all: &[(SeatNumber, Assignment)]) {
+        let seats = all.iter().map(|(seat, _)| *seat).collect();
+        self.send_message(To::One(from), &Message::Calls(seats));
     }
 
     /// Gives the block's newest collectors an approval, whatever its tranche, and without a check.
@@ -56,7 +56,7 @@ impl Outbound {
         let approval = Approval::new(&liar.validator_set, &liar.keys, &block.id, assignment);
         self.send_message(
             To::Some(collectors),
-            &Message::Approvals(vec![(block.serial, approval)]),
+            &Message::Approvals(vec![(block.seat.number, approval)]),
         );
     }
 

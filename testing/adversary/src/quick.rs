@@ -27,13 +27,15 @@ impl Outbound {
     /// Shows everybody its own approval as if it were a certificate.
     pub fn ask_with_a_forgery(&self, tickets: &Tickets, block: &Pending) {
         // Its secret does not depend on the beacon, so the forgery can come before the truth.
-        let beacon = Beacon { height: block.height, signature: BlsSignature::ZERO };
+        let beacon = Beacon { height: block.seat.height, signature: BlsSignature::ZERO };
         let (liar, draw) = (&self.liar_state, block.draw_by(beacon));
         let own =
             Approval::new(&liar.validator_set, &liar.keys, &block.id, tickets.assignment(&draw));
-        let mut loose = LooseApprovals::new(block.serial, block.id);
+        let mut loose = LooseApprovals::new(block.id);
         loose.add(liar.me, &own);
-        let Ok(approvals) = loose.sum(&liar.validator_set, &[liar.me].into_iter().collect()) else {
+        let Ok(approvals) =
+            loose.sum(&liar.validator_set, block.serial, &[liar.me].into_iter().collect())
+        else {
             return;
         };
         let certificate = ApprovalCertificate { approvals, assignments: vec![own.assignment] };

@@ -11,7 +11,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const LIMITS: Limits = Limits { fuel: 20_000_000, memory_bytes: 1 << 20 };
-/// What `docs/operating.md` allows each checker for preparing a module.
+/// What `docs/founding.md` allows each checker for preparing a module.
 const PREPARING_BYTES: usize = 64 << 20;
 /// More than the interpreter's stacks and tables take.
 const STACKS_BYTES: u64 = 5 << 20;

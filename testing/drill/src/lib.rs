@@ -11,6 +11,7 @@ mod producer;
 pub mod record;
 pub mod report;
 pub mod rogue;
+pub mod timeline;
 mod watch;
 
 pub use lattice_devnet::machine::Tuning;

@@ -5,6 +5,7 @@
 use crate::{
     plan::NEVER,
     scenario::{Hardware, Links, Scenario, Through},
+    timeline::Timeline,
 };
 use lattice_devnet::machine::Fitted;
 use lattice_protocol::{
@@ -43,6 +44,9 @@ pub struct HostRecord {
     /// Validators that stopped by themselves, and the like.
     pub mishaps: Vec<String>,
     pub shortfall: Shortfall,
+    /// Of the first epoch, if one was asked for.
+    #[serde(default)]
+    pub timeline: Option<Timeline>,
 }
 
 /// Where the drill itself fell short, so that the network is not to blame for what followed.

@@ -9,6 +9,7 @@ mod features;
 pub mod plan;
 mod regions;
 pub mod score;
+mod seating;
 pub mod slow_start;
 
 pub use chains::{Chains, Peak, Phase, Producer};
@@ -16,6 +17,7 @@ pub use changes::{Operator, Turnover};
 pub use draws::Draws;
 pub use features::Feature;
 pub use regions::Region;
+pub use seating::Seating;
 
 use lattice_adversary::Behaviour;
 use lattice_protocol::{MAX_CPU_MS, MAX_VALIDATORS, Machines, Reservation};

@@ -9,8 +9,8 @@ use lattice_validator::wire::Message;
 pub struct FullSize {
     code: Code,
     scale: usize,
-    /// Chunks are padded, so a small one times the scale would be far too much.
-    chunk_bytes: FastMap<BlockId, usize>,
+    /// Chunks are padded, so a small one times the scale would be far too much. These are both sizes.
+    chunk_bytes: FastMap<BlockId, [usize; 2]>,
 }
 
 impl FullSize {
@@ -23,23 +23,23 @@ impl FullSize {
         if self.scale == 1 || *lane != Lane::Bulk {
             return bytes.len();
         }
-        let (block, chunks) = match Message::parse(bytes) {
+        let (block, data) = match Message::parse(bytes) {
             Ok(Message::ChunkDelivery(delivery)) => {
                 let (header, block) = (&delivery.header.body, delivery.header.body.id());
-                let full = self.code.chunk_len(header.bundle_bytes as usize * self.scale);
-                self.chunk_bytes.insert(block, full);
-                (block, vec![delivery.chunk])
+                let sizes = [1, self.scale]
+                    .map(|it| self.code.chunk_len(header.bundle_bytes as usize * it));
+                self.chunk_bytes.insert(block, sizes);
+                (block, delivery.chunk.data)
             }
-            Ok(Message::Chunk { block, chunk }) => (block, vec![chunk]),
-            Ok(Message::Parcel { block, chunks }) => (block, chunks),
-            Ok(Message::Stock { header, chunks }) => (header.id(), chunks),
-            Ok(Message::Rebuilt { record, chunk }) => (record.header.body.id(), vec![chunk]),
+            Ok(Message::Chunk { block, chunk }) => (block, chunk.data),
+            Ok(Message::Parcel { block, run }) => (block, run.data),
+            Ok(Message::Stock { header, run, .. }) => (header.id(), run.data),
+            Ok(Message::Rebuilt { record, chunk }) => (record.header.body.id(), chunk.data),
             Ok(Message::Proofs(_) | Message::Pages(_)) => return bytes.len(),
             // Counting all of it means that a new kind of message cannot look cheaper than it is.
             _ => return bytes.len() * self.scale,
         };
-        let small: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
-        let full = self.chunk_bytes.get(&block).map_or(small * self.scale, |it| it * chunks.len());
-        bytes.len() - small + full
+        let [small, full] = self.chunk_bytes.get(&block).copied().unwrap_or([1, self.scale]);
+        bytes.len() - data.len() + data.len() * full / small
     }
 }

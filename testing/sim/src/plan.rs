@@ -206,6 +206,12 @@ impl Plan {
             // These runs' relay blocks are small, and would otherwise never go through relayers.
             setup.policy.direct_block_bytes = 0;
         }
+        if seed % 5 < 4 {
+            // No block would otherwise take a seat ahead. In every other of these runs, only some do.
+            let [least, most] = Load::TINY.bundle_bytes;
+            setup.policy.seat_bytes = if seed % 5 < 2 { 0 } else { least.midpoint(most) as usize };
+            setup.policy.seat_validators = 0;
+        }
         if setup.soundness_bits < SOUNDNESS_BITS {
             // Approvals that all land in one relay block would hide how few would have done.
             let fault = Fault::Machines(thresholds.indices().collect(), Mishap::Slow { ms: 1000 });

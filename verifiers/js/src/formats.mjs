@@ -221,6 +221,9 @@ const follows = struct({
   records: omitted(blob, ""),
   revival: option(seal),
   forebear: option(struct({ apis: list(string), until_ms: u64 })),
+  shares: option(
+    struct({ attempt: hash, locks: list(struct({ dealer: u16, ephemeral: blsKey, revealed: blob })), sums: blob }),
+  ),
 });
 
 export const genesis = struct({

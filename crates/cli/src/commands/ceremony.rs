@@ -1,5 +1,5 @@
 mod earlier;
-mod follows;
+pub mod follows;
 
 use crate::secrets;
 use anyhow::{Context, anyhow, ensure};
@@ -165,27 +165,31 @@ fn option_of(path: &str) -> String {
     }
 }
 
-/// Prints each setting under the name of its option, or else under its name in the genesis.
-fn show_settings(path: &str, value: &Value) {
-    if let Value::Object(members) = value {
-        let dot = if path.is_empty() { "" } else { "." };
-        return members
-            .iter()
-            .for_each(|(name, it)| show_settings(&format!("{path}{dot}{name}"), it));
+/// Each setting under the name of its option, or else under its name in the genesis.
+pub fn options_of(params: &Params) -> Vec<(String, String)> {
+    fn list(path: &str, value: &Value) -> Vec<(String, String)> {
+        if let Value::Object(members) = value {
+            let dot = if path.is_empty() { "" } else { "." };
+            return members
+                .iter()
+                .flat_map(|(name, it)| list(&format!("{path}{dot}{name}"), it))
+                .collect();
+        }
+        let option = option_of(path);
+        let options = <Gather as clap::Args>::augment_args(clap::Command::new("plan"));
+        let exists = options.get_arguments().any(|it| it.get_long() == Some(&option));
+        vec![(if exists { format!("--{option}") } else { path.into() }, value.to_string())]
     }
-    let option = option_of(path);
-    let options = <Gather as clap::Args>::augment_args(clap::Command::new("plan"));
-    let exists = options.get_arguments().any(|it| it.get_long() == Some(&option));
-    println!("{:<22}{value}", if exists { format!("--{option}") } else { path.into() });
+    let mut settings = json!(params);
+    settings["machines"]["workers"] =
+        params.machines.workers.saturating_add(Machines::SPARE_CORES).into();
+    list("", &settings)
 }
 
 fn show(plan: &Plan) {
     println!("{:<22}{}", "--registrar", plan.registrar());
     println!("{:<22}{}", "version", plan.version());
-    let mut settings = json!(plan.params());
-    let cores = plan.params().machines.workers.saturating_add(Machines::SPARE_CORES);
-    settings["machines"]["workers"] = cores.into();
-    show_settings("", &settings);
+    options_of(plan.params()).iter().for_each(|(name, value)| println!("{name:<22}{value}"));
     for (index, card) in plan.cards().iter().enumerate() {
         let place = plan.follows().map(|it| it.places[index].clone());
         let (address, api) = place.unwrap_or((card.address.clone(), card.api.clone()));

@@ -1,11 +1,11 @@
-//! `docs/changing-validators.md` has the procedure.
+//! `docs/upgrading.md` has the procedure.
 
-mod endorse;
-mod fit;
 mod home;
 mod join;
 mod request;
+mod served;
 mod status;
+mod withdraw;
 
 /// Change the validators
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ enum Step {
     /// and run your validator of the next epoch. It can be stopped and run again at any time
     Join(Box<join::Join>),
     /// Take your validator's endorsement back
-    Withdraw(endorse::Withdraw),
+    Withdraw(withdraw::Withdraw),
     /// Show what is proposed, who is missing, and when the old validators may switch off
     Status(status::Status),
 }

@@ -1,8 +1,5 @@
 use anyhow::ensure;
-use lattice_node::{
-    Config,
-    doctor::{self, Finding, Grade},
-};
+use lattice_node::doctor::{self, Finding, Grade};
 use std::path::PathBuf;
 
 /// Measure whether this machine is good enough for its validator, and say why it misses votes
@@ -21,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     lattice_node::logs::init();
-    let config = Config::load(&args.config)?;
+    let config = lattice_service::Layout::around(&args.config)?.newest_config()?;
     if !args.json {
         eprintln!("measuring for a few seconds...");
     }

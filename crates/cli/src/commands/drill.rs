@@ -26,6 +26,11 @@ pub struct Args {
     // `journal/decisions/testing/emulated-links.md`.
     #[arg(long)]
     slow_start: bool,
+    /// Report when each step was taken, and how busy the machine was. Many machines always do
+    // It shows where a wait goes. It is off on one machine, where the log lines of hundreds of
+    // validators would lengthen that wait. See `journal/measurements/where-the-time-goes.md`.
+    #[arg(long)]
+    timeline: bool,
     #[command(flatten)]
     fit: Fit,
     #[command(flatten)]
@@ -56,7 +61,14 @@ impl From<Fit> for Tuning {
     fn from(
         Fit { block_time_ms, leader_timeout_ms, retention_ms, checkers, threads }: Fit,
     ) -> Self {
-        Self { block_time_ms, leader_timeout_ms, retention_ms, checkers, threads }
+        Self {
+            block_time_ms,
+            leader_timeout_ms,
+            retention_ms,
+            checkers,
+            threads,
+            logs_steps: false,
+        }
     }
 }
 
@@ -105,7 +117,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut dir = tempfile::Builder::new();
     let dir = dir.prefix("lattice-drill-").disable_cleanup(args.keep).tempdir_in(parent)?;
     let play = async {
-        let mut run = Run::start(scenario, dir.path(), hosts, args.fit.into()).await?;
+        let tuning = Tuning { logs_steps: args.timeline, ..args.fit.into() };
+        let mut run = Run::start(scenario, dir.path(), hosts, tuning).await?;
         let record = run.play().await.and_then(|record| {
             write(args.record.as_deref(), serde_json::to_string(&record)?)?;
             Ok(record)

@@ -19,7 +19,7 @@ pub struct Args {
     #[command(subcommand)]
     task: Option<Task>,
     #[command(flatten)]
-    serve: Option<Serve>,
+    serve: IfServing,
     #[command(flatten)]
     tls: crate::tls::Options,
 }
@@ -85,6 +85,29 @@ struct Serve {
     senders: Option<lattice_gateway::Senders>,
 }
 
+/// A plain `Option` would take a variable of the environment for the wish to serve, and demand the rest.
+struct IfServing(Option<Serve>);
+
+impl clap::FromArgMatches for IfServing {
+    fn from_arg_matches(given: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        given.contains_id("chain").then(|| Serve::from_arg_matches(given)).transpose().map(Self)
+    }
+
+    fn update_from_arg_matches(&mut self, given: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(given).map(|new| *self = new)
+    }
+}
+
+impl clap::Args for IfServing {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        Serve::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Serve::augment_args_for_update(command)
+    }
+}
+
 /// Rules, encoding and proofs have threads of their own. The allocator keeps freed memory for each
 /// thread, so with one for each core, readers made a gateway grow by hundreds of megabytes.
 const MOST_THREADS: usize = 4;
@@ -123,7 +146,7 @@ fn read_token(path: &Path) -> anyhow::Result<String> {
     Ok(token)
 }
 
-pub fn run(Args { task, serve: args, tls }: Args) -> anyhow::Result<()> {
+pub fn run(Args { task, serve: IfServing(args), tls }: Args) -> anyhow::Result<()> {
     match (task, args) {
         (Some(Task::Queue(step)), _) => queue::run(step),
         (None, args) => serve(args.context("it needs --genesis, --chain, --key and --data")?, tls),

@@ -3,7 +3,7 @@ use anyhow::{Context, ensure};
 use lattice_client::Client;
 use lattice_http::server::TlsFiles;
 use lattice_node::{Config, Identity, read_genesis};
-use lattice_protocol::ValidatorSet;
+use lattice_protocol::{Member, ValidatorSet};
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     path::{Path, PathBuf},
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .context("if this validator was founded before, use --rejoin")?;
     }
     config.save(&path)?;
-    println!("validator {me} is ready: lattice validator --config {}", path.display());
+    println!("validator {me} is ready: lattice run {}", args.home.display());
     Ok(())
 }
 
@@ -130,7 +130,21 @@ impl Sockets {
 
     /// A new validator's configuration, with its files in its home.
     pub fn config(self, identity: &Identity, data: Option<PathBuf>) -> anyhow::Result<Config> {
-        let member = &identity.validator_set.genesis().validators[usize::from(identity.me)];
+        self.config_at(&identity.validator_set.genesis().validators[usize::from(identity.me)], data)
+    }
+
+    /// For a newcomer, whose `--api` is its URL.
+    pub fn with(tls: crate::tls::Options) -> Self {
+        Self {
+            listen: None,
+            api: None,
+            tls,
+            former_tls: None,
+            behind_a_proxy: Config::default_api(),
+        }
+    }
+
+    pub fn config_at(self, member: &Member, data: Option<PathBuf>) -> anyhow::Result<Config> {
         let tls = self.tls.files()?.or(self.former_tls);
         tls.clone().map(TlsFiles::watch).transpose()?;
         let published = own_port(member.api.trim_end_matches('/'), tls.is_some());

@@ -124,7 +124,7 @@ pub fn run(Args { step, json }: Args) -> anyhow::Result<()> {
             )
         }
         Step::Withdraw { config } => {
-            let home = Home::open(&config)?;
+            let home = open(&config)?;
             home.withdraw(
                 network::of_any_release(&home.config.genesis)?,
                 secrets::read(&home.config.keys)?,
@@ -175,9 +175,14 @@ fn lines_or(lines: impl Iterator<Item = String>, none: &str) -> String {
     lines.reduce(|all, line| format!("{all}\n{line}")).unwrap_or(none.into())
 }
 
+/// In a service's home, the newest epoch is the one to revive.
+fn open(config: &std::path::Path) -> anyhow::Result<Home> {
+    Home::open(&lattice_service::config_to_revive(config)?)
+}
+
 impl Join {
     fn run(self, output: Output, progress: &Progress) -> anyhow::Result<()> {
-        let home = Home::open(&self.config)?;
+        let home = open(&self.config)?;
         let (old, keys) =
             (network::of_any_release(&home.config.genesis)?, secrets::read(&home.config.keys)?);
         let before = old.params().machines;
@@ -193,10 +198,13 @@ impl Join {
             "an earlier run has finished; to revive its successor too, give another folder".into(),
             ToString::to_string,
         );
-        let (config, shown) = (self.config.display(), genesis.display());
-        let text = format!(
-            "{told}\nthe new genesis is {shown}; now run: lattice validator --config {config}"
-        );
+        // In a service's home, that configuration may be an earlier epoch's.
+        let start = match self.config.ends_with("config.toml") {
+            true => format!("run {}", lattice_files::folder_of(&self.config).display()),
+            false => format!("validator --config {}", self.config.display()),
+        };
+        let text =
+            format!("{told}\nthe new genesis is {}; now run: lattice {start}", genesis.display());
         output.print(&json!({"genesis": genesis, "data": data, "account": account}), text)
     }
 }

@@ -18,6 +18,8 @@ macro_rules! commands {
     };
 }
 
+mod accept;
+mod admit;
 mod audit;
 mod caps;
 mod ceremony;
@@ -25,15 +27,22 @@ mod chain;
 mod change;
 mod consent;
 mod devnet;
+mod dismiss;
 mod doctor;
 mod drill;
 mod fetch;
 mod follow;
 mod gateway;
+mod hold;
 mod init;
+mod join;
 mod keygen;
+mod leave;
 mod migrate;
 mod relocate;
+mod roll;
+mod rotate;
+mod run;
 mod status;
 mod submit;
 mod validator;
@@ -60,10 +69,21 @@ commands! {
     // For a validator's operator.
     Ceremony => ceremony,
     Init => init,
-    Validator => validator,
+    Run => run,
     Doctor => doctor,
+    Roll => roll,
+    Join => join,
+    Leave => leave,
+    Rotate => rotate,
+    Accept => accept,
+    Hold => hold,
+    Validator => validator,
     Change => change,
     Move => relocate,
     Migrate => migrate,
+
+    // For the registrar, beside `chain`.
+    Admit => admit,
+    Dismiss => dismiss,
     Consent => consent,
 }

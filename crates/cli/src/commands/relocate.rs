@@ -4,9 +4,10 @@ use super::keygen::{host_and_port, url};
 use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
-use lattice_node::{Config, Identity, read_genesis};
+use lattice_node::{Identity, read_genesis};
 use lattice_protocol::{Change, Location, MAX_MOVES, Signature, Signed};
 use lattice_relay::Rejection;
+use lattice_service::{Layout, Place};
 use std::{path::PathBuf, time::Duration};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -29,7 +30,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    let layout = Layout::around(&args.config)?;
+    let config = layout.newest_config()?;
     let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
     let has_tls = |api: &String| api.starts_with("https://");
     ensure!(
@@ -66,6 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         wish.api,
         identity.validator_set.epoch()
     );
+    if layout.is_served() {
+        // Before the move, or the service would undo it.
+        layout.note_place(&Place { address: wish.address.clone(), api: wish.api.clone() })?;
+    }
     let filing = telling_outages(&client, file(&client, &identity, wish));
     let filing = waiting(|| "waiting for the relay chain".into(), filing);
     let Location { validator, address, api, .. } =

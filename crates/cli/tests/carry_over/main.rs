@@ -1,4 +1,4 @@
-//! `docs/changing-validators.md` and `docs/upgrading.md`, followed with real programs. The cases in
+//! `docs/upgrading.md`, followed with real programs. The cases in
 //! `testing/promises/migration_cases.py` take a busy network of each release the stopped way.
 
 mod changes;

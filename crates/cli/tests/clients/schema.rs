@@ -59,7 +59,8 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
             let path = path.replace("/headers", "/headers?from=1").replace("{index}", "0");
             let named = format!("/barred?chain={chain}&block={}", text(&block["id"]));
             let path = path.replace("/barred", &named).replace("{root}", text(&block["id"]));
-            let path = path.replace("{key}", text(&block["id"]));
+            let path =
+                path.replace("{key}", text(&block["id"])).replace("{digest}", text(&block["id"]));
             if path.ends_with("/events") {
                 assert!(
                     item["get"]["responses"]["200"]["content"]["text/event-stream"].is_object()
@@ -81,6 +82,7 @@ pub fn the_document_describes_the_servers(net: &Devnet, chain: &str) {
                     "/v1/mailboxes/{root}" | "/v1/chains/{name}/arrived" => 410,
                     "/v1/untaken/{name}" | "/v1/untaken/{name}/copy" => 410,
                     "/v1/chains/{name}/untaken/{to}" | "/v1/change/estate/{key}" => 410,
+                    "/v1/turn/parts/{digest}" => 410,
                     _ => 200,
                 };
                 assert_eq!(answer.status, expected, "{path}");

@@ -70,13 +70,10 @@ impl Team {
         running
     }
 
-    /// Pays Bob 10, and gives the block's id once other gateways can know that it is final.
+    /// Pays Bob 10, and gives the block's id.
     fn pay(&self, gateway: SocketAddr) -> String {
         let line = format!("transfer --from alice --to bob --amount 10 --gateway http://{gateway}");
-        let id: String = self.payments(&line).unwrap().rsplit(' ').next().unwrap().into();
-        let (validator, path) = (self.network.configs[0].api, format!("blocks/{id}/proof"));
-        eventually("it has its ruling", || (ask(validator, &path).0 == 200).then_some(()));
-        id
+        self.payments(&line).unwrap().rsplit(' ').next().unwrap().into()
     }
 
     /// Bob's balance, as a new follower rebuilds it.

@@ -1,14 +1,14 @@
 //! A network whose every server speaks HTTPS, under a private authority.
 
 use crate::{
-    common::{Network, eventually, free_address, get, lattice},
+    common::{Network, Running, eventually, free_address, get, lattice},
     gateway,
 };
 use lattice_http::server::TlsFiles;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use reqwest::{Certificate, blocking::Client, tls::TlsInfo};
 use serde_json::Value;
-use std::{fs, process::Command, time::Duration};
+use std::{fs, io::Write, net::TcpStream, process::Command, time::Duration};
 
 struct Site {
     network: Network,
@@ -155,4 +155,34 @@ fn a_running_gateway_follows_its_file_of_authorities() {
     eventually("it still reads", || reads(200));
     site.write("authority.pem", other);
     eventually("it believes them no more", || reads(503));
+}
+
+#[test]
+fn a_service_speaks_https_with_a_validator_and_without() {
+    let site = Site::found();
+    let _others = [1, 2, 3].map(|n| site.network.start(n));
+    let (home, config) = (site.network.dir.path(), &site.network.configs[0]);
+    config.save(&home.join("config.toml")).unwrap();
+    // While this is locked, the validator cannot start.
+    let data = fs::File::open(&config.data).unwrap();
+    data.lock().unwrap();
+    let log = fs::File::create(site.network.log(0)).unwrap();
+    let _service = Running(lattice().arg("run").arg(home).stderr(log).spawn().unwrap());
+    let kept = site.client();
+    let ask = |path: &str| {
+        let answer = kept.get(format!("https://{}{path}", config.api)).send().ok()?;
+        Some((answer.status().as_u16(), answer.text().ok()?))
+    };
+    assert_eq!(eventually("it answers", || ask("/healthz")).0, 200);
+    eventually("it names the cause", || ask("/readyz").filter(|it| it.1.contains("it is down")));
+    assert_eq!(ask("/v1/status").unwrap().0, 503);
+
+    let silent = Vec::from_iter((0..300).map(|_| TcpStream::connect(config.listen).unwrap()));
+    (&silent[0]).write_all(b"LRM").unwrap();
+    drop(data);
+    eventually("it is ready", || ask("/readyz").filter(|it| it.0 == 200));
+    assert!(ask("/v1/status").unwrap().1.contains(r#""synced":true"#));
+    assert!(ask("/metrics").unwrap().1.contains("lattice_service_seated 1"));
+    assert_eq!(ask("/v1/service/none").unwrap().0, 404);
+    assert!(get(config.api, "/readyz").unwrap().contains("takes only https://"));
 }

@@ -1,4 +1,4 @@
-//! Seeing one block through to its end. The producer's `machine` decides what to do, `driver` does it
+//! Seeing one block through to its end. The core's `Delivery` decides what to do, `driver` does it
 //! over HTTP, and `diagnosis` holds every ending but the block's own proof.
 
 mod diagnosis;

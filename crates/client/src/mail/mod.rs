@@ -116,7 +116,11 @@ impl Client {
         Ok(headers.last().map_or(0, |header| header.time_ms))
     }
 
-    async fn chain_proof(&self, name: &ChainName, least: u64) -> Result<ChainProof, Error> {
+    pub(crate) async fn chain_proof(
+        &self,
+        name: &ChainName,
+        least: u64,
+    ) -> Result<ChainProof, Error> {
         let path = &format!("/v1/chains/{name}/proof?hint=true&min_height={least}&");
         let ask = |at| async move {
             let proof: ChainProof = self.poll(Size::Proof, at, path, Duration::ZERO).await?;

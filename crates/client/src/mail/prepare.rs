@@ -3,13 +3,16 @@
 use crate::{Client, Code, Error, RunError, Runner, Work, blocking};
 use bytes::Bytes;
 use lattice_executor::Invalid;
-use lattice_mail::{Envelope, Leeway, Letter, Mailbox, Offer, Opened};
+use lattice_mail::{Envelope, Ledger, Leeway, Letter, Mailbox, Offer, Opened, Source};
 use lattice_protocol::{ChainName, Head, Rules};
-use std::collections::BTreeMap;
+use std::{cell::OnceCell, collections::BTreeMap};
 use tokio::runtime::Handle;
 
 /// After so many runs, no further sender is looked for, and the block takes what is known to work.
 const MOST_RUNS: usize = 32;
+
+/// Finds the newest receipts for what a ledger counts.
+type Receipts<'a> = &'a dyn Fn(&Ledger) -> Vec<Source>;
 
 /// A block that lacks its envelope.
 pub struct Preparation {
@@ -35,6 +38,16 @@ pub struct Prepared {
 impl Preparation {
     /// Runs the rules, and blocks for that long.
     pub fn with_all(&self, runner: &Runner, letters: Vec<Letter>) -> Result<Prepared, RunError> {
+        self.with_receipts(runner, letters, &|_| Vec::new())
+    }
+
+    /// The same. If its messages have no room, it shows some of the `receipts`.
+    pub fn with_receipts(
+        &self,
+        runner: &Runner,
+        letters: Vec<Letter>,
+        receipts: Receipts,
+    ) -> Result<Prepared, RunError> {
         let Self { rules, parent_head, body, .. } = self;
         let mut open = Envelope::new(self.mailbox.clone(), self.time_ms, letters);
         open.leeway = self.leeway;
@@ -42,6 +55,7 @@ impl Preparation {
             let (ran, spent, outbox) = runner.run_body(rules, *parent_head, &open, body)?;
             let mut envelope = open.clone();
             envelope.record(outbox);
+            envelope.make_room(receipts);
             let (cost, bundle, limit) =
                 (envelope.cost(), envelope.before(body), rules.limits.bundle_bytes);
             if ran.fuel - open.cost().fuel() + cost.fuel() > rules.limits.fuel {
@@ -71,7 +85,8 @@ impl Preparation {
         offer: Offer,
         mut is_invented: impl FnMut(&ChainName) -> bool,
     ) -> Result<Prepared, RunError> {
-        self.with_most_unless(runner, offer, |block| invented(block, &mut is_invented))
+        let refusal = |block: &Opened| invented(block, &mut is_invented);
+        self.with_most_unless(runner, offer, &|_| Vec::new(), refusal)
     }
 
     /// `refusal` says why a block's messages cannot be sent.
@@ -79,20 +94,21 @@ impl Preparation {
         &self,
         runner: &Runner,
         mut offer: Offer,
+        receipts: Receipts,
         refusal: impl FnMut(&Opened) -> Option<String>,
     ) -> Result<Prepared, RunError> {
-        let mut search = Search { block: self, runner, refusal, runs: 0 };
+        let mut search = Search { block: self, runner, receipts, refusal, runs: 0 };
         let why = match search.attempt(offer.first(offer.turns.len()))? {
             Ok(prepared) => return Ok(prepared),
             Err(why) => why,
         };
-        let mut best = match self.with_all(runner, offer.first(0)) {
+        let mut best = match self.with_receipts(runner, offer.first(0), receipts) {
             Ok(bare) if search.refused(&bare).is_some() => return Ok(bare),
             Ok(bare) => bare,
             // Even an empty letter takes fuel.
             Err(_) if offer.letters.values().any(|letter| letter.messages.is_empty()) => {
                 offer.letters.retain(|_, letter| !letter.messages.is_empty());
-                return self.with_most_unless(runner, offer, search.refusal);
+                return self.with_most_unless(runner, offer, receipts, search.refusal);
             }
             Err(_) => return Err(why),
         };
@@ -127,6 +143,7 @@ impl Preparation {
 struct Search<'a, F> {
     block: &'a Preparation,
     runner: &'a Runner,
+    receipts: Receipts<'a>,
     refusal: F,
     runs: usize,
 }
@@ -135,7 +152,7 @@ impl<F: FnMut(&Opened) -> Option<String>> Search<'_, F> {
     /// The outer error is a fault of this machine, which tells nothing of the messages.
     fn attempt(&mut self, letters: Vec<Letter>) -> Result<Result<Prepared, RunError>, RunError> {
         self.runs += 1;
-        match self.block.with_all(self.runner, letters) {
+        match self.block.with_receipts(self.runner, letters, self.receipts) {
             Err(fault @ RunError::Fault(_)) => Err(fault),
             verdict => Ok(verdict.and_then(|it| self.refused(&it).map_or(Ok(it), Err))),
         }
@@ -165,7 +182,8 @@ impl Client {
     ) -> Result<Prepared, RunError> {
         let (client, runtime, mut known) = (self.clone(), Handle::current(), BTreeMap::new());
         blocking(move || {
-            block.with_most_unless(client.runner(), offer, |block| {
+            let receipts = client.receipts_once(&runtime, &chain);
+            block.with_most_unless(client.runner(), offer, &receipts, |block| {
                 let is_invented = |name: &ChainName| {
                     let ask = || runtime.block_on(client.is_registered(name)) == Ok(false);
                     *known.entry(name.clone()).or_insert_with(ask)
@@ -177,6 +195,29 @@ impl Client {
             })
         })
         .await
+    }
+
+    /// [`Preparation::with_receipts`] for a chain's block.
+    pub async fn with_all(
+        &self,
+        chain: ChainName,
+        block: Preparation,
+        letters: Vec<Letter>,
+    ) -> Result<Prepared, RunError> {
+        let (client, runtime) = (self.clone(), Handle::current());
+        blocking(move || {
+            block.with_receipts(client.runner(), letters, &client.receipts_once(&runtime, &chain))
+        })
+        .await
+    }
+
+    fn receipts_once(
+        &self,
+        runtime: &Handle,
+        chain: &ChainName,
+    ) -> impl Fn(&Ledger) -> Vec<Source> {
+        let found = OnceCell::new();
+        move |ledger| found.get_or_init(|| runtime.block_on(self.receipts(chain, ledger))).clone()
     }
 
     /// Fails unless all these chains are registered, since the relay chain would refuse their sender.

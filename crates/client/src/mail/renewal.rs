@@ -84,7 +84,7 @@ impl Client {
     }
 
     /// An idle sender's last bundle expires, and its mailbox does not.
-    async fn source(&self, tip: &Proof, to: &ChainName) -> Result<Source, Error> {
+    pub(super) async fn source(&self, tip: &Proof, to: &ChainName) -> Result<Source, Error> {
         if let Some(letter) = self.letter(tip, to, u64::MAX).await? {
             return Ok(letter.source);
         }

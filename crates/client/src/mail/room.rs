@@ -5,7 +5,7 @@
 
 use crate::{Client, Code, Error, past::is_absent};
 use futures::{StreamExt, stream};
-use lattice_mail::{Cursor, Opened, Room};
+use lattice_mail::{Cursor, Ledger, MAX_RECEIPTS, Opened, Room, Source};
 use lattice_protocol::{ChainName, Proof};
 use std::cmp::Reverse;
 
@@ -26,6 +26,7 @@ impl Client {
         (chain, number): (&ChainName, u64),
         block: &Opened,
     ) -> Result<(), Error> {
+        block.vet_room().map_err(|full| Code::Busy.because(full))?;
         let vet = || self.in_room(chain, |room| room.vet(block));
         if vet().is_ok() {
             return Ok(());
@@ -61,6 +62,19 @@ impl Client {
             |error| Code::Unavailable.because(format!("the untaken messages are unread: {error}"));
         outcome.map_err(unknown)?;
         vet().map_err(|full| Code::Busy.because(full).into())
+    }
+
+    /// What the receivers have taken, as far as that can be proven now. The largest loads come first.
+    pub(super) async fn receipts(&self, sender: &ChainName, ledger: &Ledger) -> Vec<Source> {
+        let mut loads = Vec::from_iter(ledger.loads());
+        loads.sort_by_key(|(_, load)| Reverse(*load));
+        let receipt = async |to: ChainName| {
+            let (tip, finality) = self.proven_tip(&to, 1).await.ok()?;
+            let source = Source { finality, ..self.source(&tip, sender).await.ok()? };
+            (source.is_for(sender) && ledger.frees(&source) > 0).then_some(source)
+        };
+        let found = stream::iter(loads).map(|(to, _)| receipt(to)).buffered(RECEIVERS_AT_ONCE);
+        found.filter_map(std::future::ready).take(MAX_RECEIPTS).collect().await
     }
 
     /// `None` if the chain has no final block, or an old one without mail that nobody has any more.

@@ -29,8 +29,9 @@ use tokio::{
 };
 use watchdog::{Path, Watched};
 
+/// Opens a client's sockets, for a [`carrier`](crate::carrier) that adds something to them.
 #[derive(Clone)]
-pub(crate) struct Connector;
+pub struct Connector;
 
 impl tower_service::Service<Uri> for Connector {
     type Response = TokioIo<Socket>;
@@ -49,7 +50,8 @@ impl tower_service::Service<Uri> for Connector {
     }
 }
 
-pub(crate) struct Socket {
+/// What a [`Connector`] opens.
+pub struct Socket {
     watched: Arc<Watched>,
     /// It ends with the reason to give the connection up. Reads poll it, and HTTP always waits for one.
     watchdog: BoxFuture<'static, &'static str>,

@@ -6,7 +6,6 @@ mod polls;
 mod queues;
 mod quick;
 mod refusals;
-mod room;
 #[path = "../support/signing.rs"]
 mod signing;
 mod uploads;

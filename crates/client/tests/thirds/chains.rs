@@ -14,7 +14,7 @@ use futures::{
 };
 use lattice_client::{
     Client, Code,
-    wire::{ChainInfo, RulesInfo},
+    wire::{ChainInfo, Locks, RulesInfo},
 };
 use lattice_protocol::{BlockId, ChainProof, Digest, Header, Proof, ReaderWitness, Tip};
 use lattice_relay::testing::chain;
@@ -53,6 +53,7 @@ fn info(finalized: Tip, included: Tip) -> ChainInfo {
 fn answer(info: ChainInfo, height: u64, request: &Request) -> Response {
     match request.path()[..] {
         ["chains"] => Json([info]).into_response(),
+        ["locks"] => Json(Locks::default()).into_response(),
         ["chains", _] => Json(info).into_response(),
         ["chains", _, "proof"] => {
             Json(NETWORK.net.chain_proof_for(&request.query, &info, height)).into_response()
@@ -137,6 +138,26 @@ async fn tips_that_no_third_agrees_on_are_still_true_and_recent() {
         let numbers = (told.finalized.number, told.included.number);
         assert!(matches!(numbers, (3..=5, 6..=8)), "{numbers:?}");
         assert_eq!(told, info(header(numbers.0).tip(), header(numbers.1).tip()));
+    }
+}
+
+/// Bug 2871.
+#[tokio::test(start_paused = true)]
+async fn the_terms_in_force_begin_after_a_tip_that_is_newer_than_the_look() {
+    let truth = |it: &Request| answer(info(header(4).tip(), header(7).tip()), 9, it);
+    let client = client(truth, truth);
+    client.memory().send_modify(|it| _ = it.note_quick(&chain(0), header(5).tip()));
+    assert_eq!(client.certain_chain(&chain(0)).await, Ok(info(header(5).tip(), header(7).tip())));
+}
+
+/// Bug 2872. Each try draws its own validators.
+#[tokio::test(start_paused = true)]
+async fn backers_are_found_although_only_a_third_answer() {
+    let truth = |it: &Request| answer(NETWORK.info.clone(), 9, it);
+    for _ in 0..300 {
+        let client = client(truth, |_| Code::NotSynced.because("later").into_response());
+        let ask = |at| client.chain_at(at, &NETWORK.info.name);
+        assert_eq!(client.agreed(client.witnesses(), ask).await, Ok(NETWORK.info.clone()));
     }
 }
 

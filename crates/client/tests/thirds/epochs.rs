@@ -49,6 +49,7 @@ async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
         ([truth.header.clone(), fresh], new.validator_set.genesis().clone());
     let [orphan, fresh] = headers.clone().map(|it| it.id());
 
+    let passed_on = truth.ending().cloned();
     let earlier =
         serve(Signing::of(&old), move |path, _| match path.contains(&orphan.to_string()) {
             true => Json(&truth).into_response(),
@@ -56,6 +57,7 @@ async fn a_liar_does_not_have_an_earlier_epochs_orphan_called_received() {
         });
     let later = serve(Signing::of(&new), move |path, query| {
         match headers.iter().find(|it| path.contains(&it.id().to_string())) {
+            _ if path.ends_with("ruling") => Json(&passed_on).into_response(),
             Some(header) => Json(new.stage_proof_for(query, header, None)).into_response(),
             None => Json(Digest::ZERO).into_response(),
         }

@@ -4,7 +4,7 @@ use crate::{LIARS, NETWORK, after, network::ROUND_TRIP, stages::proof};
 use axum::{Json, response::IntoResponse};
 use lattice_client::{
     Client, Code,
-    wire::{ChainInfo, Stage},
+    wire::{ChainInfo, Locks, Stage},
 };
 use lattice_relay::testing::chain;
 use std::time::{Duration, UNIX_EPOCH};
@@ -45,6 +45,7 @@ fn client(are_heard: bool) -> Client {
             _ => Json(&received).into_response(),
         };
         match path[1].parse().unwrap() {
+            _ if path[3..] == ["locks"] => after(ROUND_TRIP, Json(Locks::default())),
             ..LIARS => after(ROUND_TRIP / 10, say(&old)),
             LIARS..CERTAIN if is_hint => after(ROUND_TRIP / 10, say(&old)),
             CERTAIN.. if are_heard => after(QUORUM_TIME, say(&new)),
@@ -79,5 +80,5 @@ async fn liars_alone_do_not_hold_a_stage_back_when_few_others_answer() {
         LIARS..CERTAIN => after(ROUND_TRIP, Json(proof(&request.query, Stage::Included))),
         _ => after(ROUND_TRIP, Code::Busy.because("later")),
     });
-    assert_eq!(client.block(header.id()).await.unwrap().stage, Stage::Included);
+    assert_eq!(client.by_rulings().block(header.id()).await.unwrap().stage, Stage::Included);
 }

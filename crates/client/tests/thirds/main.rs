@@ -5,6 +5,7 @@ mod chains;
 mod epochs;
 mod lagging;
 mod lines;
+mod locks;
 #[allow(dead_code, reason = "the helpers are shared with `deliveries`")]
 #[path = "../deliveries/network.rs"]
 mod network;

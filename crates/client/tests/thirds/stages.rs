@@ -7,7 +7,7 @@ use axum::{
 };
 use lattice_client::{
     Client, Code, Draft, Error,
-    wire::{BlockStatus, HandInStep, Stage},
+    wire::{BlockStatus, HandInStep, Locks, Stage},
 };
 use lattice_protocol::{Candidate, Entry, Place, PlaceWitness, StageProof, Timeline};
 use std::{
@@ -77,6 +77,9 @@ async fn liars_move_a_block_neither_forward_nor_back() {
                 // Every other validator that is asked lies, from the first, until a third do.
                 let (ranks, lie) = (parking_lot::Mutex::new(BTreeMap::new()), lie.clone());
                 let client = NETWORK.bare_client(move |request| {
+                    if request.path() == ["locks"] {
+                        return after(ROUND_TRIP, Json(Locks::default()));
+                    }
                     let rank = rank(&ranks, request.to);
                     let (delay, answer) =
                         match rank.is_multiple_of(2) && rank / 2 < usize::from(LIARS) {
@@ -108,7 +111,7 @@ async fn one_proof_outweighs_a_third_who_are_all_asked_first() {
         let (header, two_thirds) =
             (draft().header.body, NETWORK.validator_set.thresholds().two_thirds());
         let truth = BlockStatus::pending(&header, timeline(Stage::Included).unwrap(), two_thirds);
-        assert_eq!(client.block(header.id()).await.unwrap(), truth);
+        assert_eq!(client.by_rulings().block(header.id()).await.unwrap(), truth);
     }
 }
 
@@ -126,15 +129,32 @@ async fn with_only_liars_answering_there_is_no_stage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_current_stage_takes_one_request_among_600() {
-    let asked = Arc::new(AtomicUsize::new(0));
-    let count = asked.clone();
+async fn a_current_stage_takes_one_request_among_600_and_a_pending_one_their_locks() {
+    let asked = Arc::new([(); 2].map(|()| AtomicUsize::new(0)));
+    let counts = asked.clone();
     let client = NETWORK.bare_client(move |request| {
-        count.fetch_add(1, Relaxed);
-        after(ROUND_TRIP, Json(proof(&request.query, Stage::Approved)))
+        let is_for_locks = request.path()[..] == ["locks"];
+        counts[usize::from(is_for_locks)].fetch_add(1, Relaxed);
+        match is_for_locks {
+            true => after(ROUND_TRIP / 100, Json(Locks::default())),
+            false => after(ROUND_TRIP, Json(proof(&request.query, Stage::Approved))),
+        }
     });
+    let taken = || asked.each_ref().map(|count| count.swap(0, Relaxed));
+    assert_eq!(client.by_rulings().block(draft().id()).await.unwrap().stage, Stage::Approved);
+    assert_eq!(taken(), [1, 0]);
     assert_eq!(client.block(draft().id()).await.unwrap().stage, Stage::Approved);
-    assert_eq!(asked.load(Relaxed), 1);
+    tokio::time::sleep(ROUND_TRIP).await;
+    let [reads, locks] = taken();
+    assert!(reads <= 2 && (401..=600).contains(&locks), "{reads} and {locks}");
+
+    // Proofs are verified on real threads, so readers share only a round that is not due yet.
+    let all = futures::future::join_all([(); 4].map(|()| client.block(draft().id()))).await;
+    assert!(all.into_iter().all(|it| it.unwrap().stage == Stage::Approved));
+    // Each reads again once in a round trip, while it waits for that round.
+    let [reads, locks] = taken();
+    let most_reads = 4 * (2 + 1800 / ROUND_TRIP.as_millis() as usize);
+    assert!(reads <= most_reads && (401..=600).contains(&locks), "{reads} and {locks}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,9 +6,9 @@ use super::{
     record::{RecordFile, VoteRecord},
     skipped::SkippedViews,
 };
-use crate::Error;
+use crate::{Error, wire::ConsensusMessage};
 use futures::future::{BoxFuture, OptionFuture};
-use lattice_net::{Inbox, Runtime};
+use lattice_net::{Inbox, Runtime, To};
 use std::time::Duration;
 use tokio::sync::mpsc;
 
@@ -32,7 +32,8 @@ impl<E: Runtime> Driver<E> {
                 bridge.note(now_ms(), note);
             }
             let wake_ms = bridge.tick(now_ms());
-            bridge.effects.drain(..).for_each(|effect| self.carry_out(&context, effect));
+            let effects = bridge.effects.drain(..);
+            lattice_net::mesh::together(|| effects.for_each(|it| self.carry_out(&context, it)));
             if bridge.takes_renewal() {
                 self.renew_engine(&bridge.record).await?;
             }
@@ -67,6 +68,9 @@ impl<E: Runtime> Driver<E> {
         let Launcher { shared, voice, time, importer, .. } = &self.launcher;
         match effect {
             Effect::Send(to, message) => shared.send_engine(to, &message),
+            Effect::Push(block) => {
+                shared.send_consensus(To::Others, &ConsensusMessage::Block(block))
+            }
             Effect::PassIn(channel, from, message) => {
                 if self.engine.inlets[channel as usize].try_send((from, message)).is_err() {
                     shared.counters.dropped.inc();

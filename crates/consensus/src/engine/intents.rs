@@ -127,6 +127,7 @@ impl Intents {
             && !super::router::is_direct(&self.shared)
             || self.shared.schedule.lock().collectors(view, 0).contains(&self.shared.me);
         let message = EngineMessage::Intents { view, signers, signature };
+        tracing::debug!(target: "lattice::view", view, "intents summed");
         self.newest = Some((view, message.clone()));
         self.note_over(view);
         collects.then_some((To::Others, message))

@@ -51,6 +51,29 @@ fn a_peer_that_repeats_a_vote_is_sent_the_certificate_that_it_lacks() {
 }
 
 #[test]
+fn the_next_leader_shows_a_notarization_only_together_with_its_own_vote() {
+    for own in [Kind::Notarize, Kind::Nullify] {
+        run(leader, async |shared, _| {
+            let (mut router, mut schedule) = (Router::new(shared.clone()), shared.schedule.lock());
+            let before = about(VIEW - 1, Kind::Notarize);
+            schedule.fit_to_lead = true;
+            assert!(!schedule.collectors(VIEW - 1, 0).contains(&shared.me));
+            router.certificate(&schedule, about(VIEW - 2, Kind::Finalize), SIGNED, NO_ECHO);
+            (0..67).for_each(|voter| _ = router.heard(&schedule, voter, before, false));
+            assert!(router.certificate(&schedule, before, SIGNED, NO_ECHO).is_empty());
+            let sends = router.vote(&schedule, about(VIEW, own), SIGNED, 0);
+            assert!(matches!(
+                sends[..],
+                [
+                    (To::Others, EngineMessage::Certificate(_)),
+                    (To::Others, EngineMessage::Vote { .. })
+                ]
+            ));
+        });
+    }
+}
+
+#[test]
 fn while_nothing_is_finalized_a_leader_shows_everybody_the_last_finalization() {
     run(leader, async |shared, _| {
         let (mut router, schedule) = (Router::new(shared.clone()), shared.schedule.lock());

@@ -71,6 +71,10 @@ impl Block {
         })
     }
 
+    pub fn entries(&self) -> Option<Vec<Entry>> {
+        decode(&self.entries).ok()
+    }
+
     /// Everybody who holds the block makes the same pieces. `index` wraps around.
     pub fn piece(&self, validator_set: &ValidatorSet, index: usize) -> Piece {
         let code = Shape::of(validator_set, self.bytes.len()).code();
@@ -117,7 +121,7 @@ impl Block {
         if header.height != parent.height() + 1 || header.time_ms <= parent.time_ms() {
             return None;
         }
-        let entries: Vec<Entry> = decode(&self.entries).ok()?;
+        let entries = self.entries()?;
         let applied = parent
             .apply(validator_set, header.time_ms, &entries)
             .inspect_err(|why| tracing::warn!(view = header.view, "invalid relay block: {why}"))

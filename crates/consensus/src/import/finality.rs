@@ -66,6 +66,8 @@ impl<E: Runtime> Importer<E> {
         while self.deliveries.len() < MAX_DELIVERIES
             && let Some((finalized, block)) = self.tree.finalize_next()
         {
+            let (view, height) = (block.header.view, block.header.height);
+            tracing::debug!(target: "lattice::view", view, height, "finalized");
             self.deliveries.push_back(Delivery::Final(Arc::new(finalized), block.bytes.clone()));
             self.server.keep_final(block);
             self.on_new_tip();

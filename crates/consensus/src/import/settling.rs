@@ -24,6 +24,7 @@ impl<E: Runtime> Importer<E> {
             return;
         };
         if let ImportStep::Have(state) = self.reach(block) {
+            tracing::debug!(target: "lattice::view", height = state.height(), "settled");
             self.settling.awaited = None;
             self.settling.told.insert(state.height(), block);
             self.hand_over(state);

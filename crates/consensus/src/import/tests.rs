@@ -46,11 +46,12 @@ fn empty_block(shared: &Shared) -> (State, Block) {
 }
 
 #[test]
-fn a_small_block_goes_straight_to_everybody() {
+fn a_small_block_goes_whole_with_its_leaders_vote_and_through_no_relayer() {
     run(leader, async |shared, peers| {
         let (state, block) = empty_block(&shared);
         push(&shared, &state, &block);
-        assert!(matches!(peers.sent.lock()[..], [(To::Others, _)]));
+        assert!(peers.sent.lock().is_empty());
+        assert_eq!(*shared.unpushed.lock(), Some((block.digest, block.bytes)));
     });
 }
 

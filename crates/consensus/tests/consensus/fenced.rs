@@ -99,3 +99,24 @@ fn they_skip_no_view_whose_intents_could_still_add_up() {
         net.advance(2, 20_000).await;
     });
 }
+
+/// Together they are a third. The liar claims to know nothing, or to be fenced too, and casts no vote.
+#[test]
+fn a_wiped_validator_recovers_although_a_liar_gives_the_worst_answers() {
+    for fenced in [false, true] {
+        run(7, 405, async |net| {
+            net.advance(2, 5000).await;
+            net.meddle(move |from, _, lane, message| match EngineMessage::decode(&message) {
+                _ if from != 6 || lane != Lane::Engine => Some(message),
+                Some(EngineMessage::Shown(_)) => {
+                    Some(EngineMessage::Shown(Shown { fenced, ..Shown::default() }).encode())
+                }
+                _ => None,
+            });
+            let before = net.last_signed(0);
+            wipe(net, 0..1);
+            net.sleep(25_000).await;
+            assert!(net.mode(0) == Mode::Voting && net.last_signed(0) > before);
+        });
+    }
+}

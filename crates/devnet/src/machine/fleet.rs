@@ -22,6 +22,8 @@ pub struct Launch {
     pub command: Vec<String>,
     pub data: PathBuf,
     pub log: PathBuf,
+    /// In place of the `LATTICE_LOG` that it would inherit.
+    pub log_filter: Option<&'static str>,
 }
 
 struct Process {
@@ -72,6 +74,7 @@ impl Fleet {
         // Each has its own settings in its file, and these would give them all the same.
         lattice_node::Config::own_variables().for_each(|name| _ = command.env_remove(name));
         command.env_remove("LATTICE_GATEWAY_TOKEN");
+        command.envs(launch.log_filter.map(|filter| ("LATTICE_LOG", filter)));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, born) = mpsc::channel();
         self.nursery.send((command, reply))?;
@@ -195,7 +198,8 @@ fn an_exit_and_its_reason_are_reported_although_a_kill_and_a_restart_follow() {
     let script = r"printf '\377\npanicked at here\nthe reason\nstack backtrace:\n'
                    for frame in $(seq 50); do echo $frame: a_frame; echo at its/place; done; exit 70";
     let command = ["sh", "-c", script].map(String::from).into();
-    let launch = Launch { command, data: dir.path().into(), log: dir.path().join("log") };
+    let launch =
+        Launch { command, data: dir.path().into(), log: dir.path().join("log"), log_filter: None };
     let fleet = Fleet::start([(0, launch)].into()).unwrap();
     fleet.with(0, |process| process.child.wait().unwrap());
     fleet.kill(0);

@@ -23,6 +23,8 @@ pub struct Tuning {
     pub retention_ms: Option<u64>,
     pub checkers: Option<usize>,
     pub threads: Option<usize>,
+    /// Whether validators log every step of every block. On many hosts they always do.
+    pub logs_steps: bool,
 }
 
 impl Tuning {
@@ -47,6 +49,7 @@ impl Tuning {
             retention_ms: self.retention_ms.unwrap_or(Params::default().retention_ms),
             checkers: self.checkers.unwrap_or((cores / local).clamp(2, 8)),
             threads: self.threads.unwrap_or((cores / local).clamp(1, 2)),
+            logs_steps: self.logs_steps || hosts > 1,
         }
     }
 }
@@ -61,6 +64,7 @@ pub struct Fitted {
     /// Threads of each validator for checks, and for its event loop.
     pub checkers: usize,
     pub threads: usize,
+    pub logs_steps: bool,
 }
 
 impl Fitted {
@@ -161,6 +165,7 @@ impl Site {
             command: [program, &config].concat(),
             data: self.file(validator, "data"),
             log: self.file(validator, "log"),
+            log_filter: None,
         }
     }
 }

@@ -9,12 +9,13 @@ use crate::{
 use bytes::Bytes;
 use lattice_client::{blocking, describes};
 use lattice_http::{Code, Problem};
-use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorSet};
+use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, ValidatorSet};
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
     path::Path,
 };
+use tokio::task::JoinSet;
 
 fn if_there<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>, DiskError> {
     match read {
@@ -144,6 +145,11 @@ pub(super) enum Sought<T> {
 /// The code with which a read says that the archive may yet find what it lacks now.
 const UNDECIDED: Code = Code::NotSynced;
 
+fn unusable(error: DiskError) -> Problem {
+    tracing::error!(%error, "the gateway's archive fails");
+    Code::Unavailable.because("the gateway cannot use its archive")
+}
+
 fn unimported() -> Problem {
     UNDECIDED.because("the archive has not read all of its `import` yet; the log says if it cannot")
 }
@@ -193,10 +199,7 @@ impl Gateway {
     ) -> Found<T> {
         let Some(archive) = self.archive.clone() else { return Ok(None) };
         let network = self.client.validator_set().clone();
-        blocking(move || work(&archive, &network)).await.map_err(|error| {
-            tracing::error!(%error, "the gateway's archive fails");
-            Code::Unavailable.because("the gateway cannot use its archive")
-        })
+        blocking(move || work(&archive, &network)).await.map_err(unusable)
     }
 
     /// Verifying takes a core, so readers take turns. One who hangs up keeps its turn until the work ends.
@@ -204,26 +207,36 @@ impl Gateway {
         &self,
         work: impl FnOnce(&Archive, &ValidatorSet) -> Result<Sought<T>, DiskError> + Send + 'static,
     ) -> Found<T> {
-        let Some(archive) = &self.archive else { return Ok(None) };
-        let turn = archive.readers.clone().acquire_owned().await;
-        let is_imported = *archive.is_imported.borrow();
-        let read = move |archive: &Archive, network: &_| match (work(archive, network)?, turn).0 {
-            Sought::Decided(Some(found)) => Ok(Some(Sought::Decided(Some(found)))),
-            // An empty mount point shows nothing of what the archive has.
-            lacking => archive.is_in_place().map(|()| Some(lacking)),
-        };
-        match self.in_archive(read).await? {
-            Some(Sought::Decided(Some(found))) => Ok(Some(found)),
-            _ if !is_imported => Err(unimported()),
-            Some(Sought::Undecided) => Err(UNDECIDED.because("the archive is still being filled")),
-            _ => Ok(None),
-        }
+        let Some(archive) = self.archive.clone() else { return Ok(None) };
+        let network = self.client.validator_set().clone();
+        // A page does not poll its reads ahead while it waits for a bundle, so each turn is taken by a task.
+        let mut reading = JoinSet::from_iter([async move {
+            let turn = archive.readers.clone().acquire_owned().await;
+            let is_imported = *archive.is_imported.borrow();
+            let read = move || match (work(&archive, &network)?, turn).0 {
+                found @ Sought::Decided(Some(_)) => Ok(found),
+                // An empty mount point shows nothing of what the archive has.
+                lacking => archive.is_in_place().map(|()| lacking),
+            };
+            match blocking(read).await.map_err(unusable)? {
+                Sought::Decided(Some(found)) => Ok(Some(found)),
+                _ if !is_imported => Err(unimported()),
+                Sought::Undecided => Err(UNDECIDED.because("the archive is still being filled")),
+                Sought::Decided(None) => Ok(None),
+            }
+        }]);
+        let ended = reading.join_next().await.expect("it has one task");
+        ended.map_err(|error| Code::Internal.because(error))?
     }
 
-    /// A block that the gateway carries, or has just seen final, waits for no turn.
+    /// A block that the gateway carries, or whose ruling it remembers, waits for no turn.
     async fn kept_by_id(&self, id: BlockId) -> Found<Kept> {
-        let is_recent = |it: &crate::State| it.proof(id).is_some() || it.goes_on(id);
-        if is_recent(&self.state.borrow()) {
+        let remembered = self.state.borrow().proof(id).cloned();
+        if let Some(proof) = remembered {
+            let is_kept = self.archive.is_some()
+                && (&proof.header.chain, proof.ruling.kind) == (&self.chain, RulingKind::Final);
+            return Ok(is_kept.then(|| Kept { header: proof.header.clone(), proof: Some(proof) }));
+        } else if self.state.borrow().goes_on(id) {
             return Ok(None);
         }
         self.read_archive(move |archive, network| archive.seek_id(network, id)).await

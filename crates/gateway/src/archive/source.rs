@@ -1,6 +1,6 @@
 //! Filling a follower's archive from another's, a page at a time. It takes only what verifies.
 
-use super::{Archive, WHOLE};
+use super::{Archive, OFFERED, WHOLE};
 use crate::{Gateway, folder::DiskError};
 use futures::{StreamExt, TryStreamExt, stream};
 use lattice_client::{blocking, describes};
@@ -23,7 +23,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 
 impl Archive {
-    /// `None` if it is not what it claims. A block without a proof counts once its child has named it.
+    /// `None` if it is not what it claims. A block without a proof counts once its child has named it. So does
+    /// one of an earlier epoch, whose keys can prove anything.
     fn take(
         &self,
         network: &ValidatorSet,
@@ -40,7 +41,17 @@ impl Archive {
             return Ok(None);
         }
         self.put_block(&header, &bundle)?;
-        proof.map_or(Ok(()), |it| self.put_final(number, WHOLE, Some(&it))).map(Some)
+        match proof {
+            Some(proof) if proof.genesis == network.hash() => {
+                self.put_final(number, WHOLE, Some(&proof))?
+            }
+            Some(proof) => {
+                let json = serde_json::to_vec(&proof).expect("a proof is plain data");
+                self.write(&self.final_path(number, OFFERED), &json)?;
+            }
+            None => {}
+        }
+        Ok(Some(()))
     }
 }
 
@@ -73,8 +84,7 @@ impl Gateway {
         let Some(source) = self.source() else { return };
         self.until(Duration::MAX, |state| state.terms().is_ok()).await;
         let (all, numbers) = (1..self.final_number() + 1, &archive.numbers);
-        let lost = numbers.lock().lost.clone();
-        let mut wanted = lost.clone();
+        let mut wanted = numbers.lock().lost.clone();
         wanted.extend(numbers.lock().done.gaps(&all));
         let pages = wanted.into_iter().flat_map(|Range { start, end }| {
             (start..end).step_by(PAGE_BLOCKS as usize).map(move |at| at..end.min(at + PAGE_BLOCKS))
@@ -84,12 +94,7 @@ impl Gateway {
             Ok(()) => tracing::info!(source, "the archive has all that its source can give"),
             Err(problem) => tracing::warn!(source, %problem, "the source will be asked again"),
         }
-        // A block that was given up may now be proven by its child.
-        let numbers = &mut *numbers.lock();
-        for range in Vec::from_iter(numbers.lost.intersection(&lost)) {
-            numbers.done.remove(range.clone());
-            numbers.lost.remove(range);
-        }
+        numbers.lock().note_import();
     }
 
     pub(super) async fn keep_copying_source(&self, archive: &Archive) -> Infallible {

@@ -147,7 +147,14 @@ impl Gateway {
         let header = SignedHeader::new(self.client.validator_set(), &self.key, header);
         let why = self.client.refusal_by(&terms, &header).await?;
         // An included block is refused as well, once its terms have ended.
-        let status = if_known(self.client.down_to(u32::MAX).block(id).await).ok()?;
-        status.is_none_or(|it| it.stage < lattice_http::wire::Stage::Saved).then_some(why)
+        let client = self.client.down_to(u32::MAX).by_rulings();
+        let is_outside = match if_known(client.block(id).await) {
+            Ok(status) => status.is_none_or(|it| it.stage < lattice_http::wire::Stage::Saved),
+            // A denial can need an earlier epoch that has no quorum left.
+            Err(_) => {
+                client.certain_chain(&self.chain).await.ok()?.included.number < header.body.number
+            }
+        };
+        is_outside.then_some(why)
     }
 }

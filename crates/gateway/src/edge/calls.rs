@@ -1,7 +1,7 @@
 //! The core's requests to backers, and what is said of a block that gets nowhere.
 
 use crate::{Gateway, State};
-use lattice_client::{Error, Sign};
+use lattice_client::{Error, Failures};
 use lattice_http::{Code, wire::Stage};
 use lattice_producer::{
     Event,
@@ -27,8 +27,7 @@ pub(crate) struct Obstacle {
     block: BlockId,
     since: Instant,
     warned: Instant,
-    /// Each backer's last failure.
-    failures: BTreeMap<ValidatorIndex, Error>,
+    failures: Failures,
     /// Proxies keep it from its backers, which only people can change.
     wall: Option<String>,
 }
@@ -42,11 +41,7 @@ impl Obstacle {
     }
 
     fn words(&self) -> Option<String> {
-        let all = Vec::from_iter(self.failures.values().map(Error::to_string));
-        let voices = |why: &&String| all.iter().filter(|other| other == why).count();
-        let why = all.iter().max_by_key(voices).filter(|_| self.since.elapsed() >= OVERDUE);
-        let by_most =
-            why.map(|why| format!("{} of its backers last failed so: {why}", voices(&why)));
+        let by_most = self.failures.words().filter(|_| self.since.elapsed() >= OVERDUE);
         self.wall.clone().or(by_most)
     }
 }
@@ -86,18 +81,15 @@ impl Gateway {
     }
 
     async fn carry(&self, call: Call, request: Request) {
-        let (Call { block, to, .. }, is_for_room) = (call, matches!(request, Request::Room(_)));
+        let block = call.block;
         let sent = match &request {
             Request::HandIn { header, bundle, .. } => Some((header.clone(), bundle.clone())),
             _ => None,
         };
         let first = std::sync::Once::new();
-        let heard = |sign| {
+        let heard = |outcome| {
             first.call_once(|| tracing::debug!(target: "lattice::block", %block, "handed in"));
-            self.tell(Event::Called(
-                call,
-                if sign == Sign::Alone { Outcome::Alone } else { Outcome::Heard },
-            ));
+            self.tell(Event::Called(call, outcome));
         };
         let answer = match call.epoch == self.client.validator_set().epoch() {
             true => Box::pin(self.client.call(&self.key, call, request, heard)).await,
@@ -110,20 +102,14 @@ impl Gateway {
             }
             Err(error) => error,
         };
-        tracing::debug!(target: "lattice::block", %block, backer = to, %error, "hand-in failed");
-        let refusal = error.code().map(|_| error.clone().into());
-        let is_told = !is_for_room || error.code() == Some(Code::Busy);
-        let walled_off = if is_told { self.note_failure(call, error) } else { Vec::new() };
-        let outcome = if is_for_room { Outcome::Room(refusal) } else { Outcome::Failed(refusal) };
-        self.tell(Event::Called(call, outcome));
-        if let Some((header, bundle)) = sent.filter(|_| walled_off.contains(&to))
-            && Box::pin(self.client.is_turned_away((&header, &bundle), &walled_off)).await
+        let walled_off = self.note_failure(call, error.clone());
+        self.tell(Event::Called(call, Outcome::Failed(error.refusal())));
+        if let Some((header, bundle)) = sent.filter(|_| !walled_off.is_empty())
+            && let Some(wall) = self.client.wall((&header, &bundle), &walled_off, &error).await
         {
             self.edge.obstacle.send_modify(|obstacle| {
                 if let Some(it) = obstacle.as_mut().filter(|it| it.block == block) {
-                    let (count, bytes, error) = (walled_off.len(), bundle.len(), &it.failures[&to]);
-                    it.wall =
-                        Some(format!("{count} backers turned its {bytes} bytes away with {error}"));
+                    it.wall = Some(wall);
                 }
             });
         }
@@ -147,18 +133,12 @@ impl Gateway {
                 failures,
                 wall,
             });
-            // Runs that fail use up the chain's burst, and the refusals for that must not hide their cause.
-            let is_cause =
-                |it: &Error| matches!(it.code(), Some(Code::TooSlow | Code::Unavailable));
-            if it.block != block
-                || error.code() == Some(Code::Busy) && it.failures.get(&to).is_some_and(is_cause)
-            {
+            if it.block != block {
                 return false;
             }
             it.wall.take_if(|_| !error.is_a_proxys_refusal());
-            it.failures.insert(to, error);
-            walled_off
-                .extend(it.failures.iter().filter(|it| it.1.is_a_proxys_refusal()).map(|it| it.0));
+            it.failures.note(to, error);
+            walled_off = it.failures.walled_off();
             if it.warned.elapsed() >= OVERDUE && it.holds(&state) {
                 it.warned = since;
                 tracing::warn!(target: "lattice::block", %block, why = it.words(), "not saved yet");

@@ -121,7 +121,10 @@ impl Gateway {
         let (bytes, header) = (client.bundle(id).await?, client.header_of(id).await?);
         // Holders list a lapsed block too, and a run would find it valid. Its parent is included.
         let is_next = self.state.borrow().terms()?.included.line == header.parent_line;
-        if is_next && if_known(client.block(id).await)?.is_some_and(|it| it.stage > Stage::Final) {
+        if is_next
+            && if_known(client.by_rulings().block(id).await)?
+                .is_some_and(|it| it.stage > Stage::Final)
+        {
             return Err(Code::BlockFailed.because("the relay chain has ended it"));
         }
         if header.mail.is_some() && stored_as.is_none() {

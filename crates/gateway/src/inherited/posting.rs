@@ -165,7 +165,9 @@ impl Gateway {
         if (child.number, child.parent_head) != (twin.number + 1, twin.head) {
             return Ok(false);
         }
-        let Some(old) = if_known(client.block(child.parent).await)? else { return Ok(true) };
+        let Some(old) = if_known(client.by_rulings().block(child.parent).await)? else {
+            return Ok(true);
+        };
         let Some(bundle) = if_known(self.bundle_of(twin.id).await)? else { return Ok(false) };
         let epoch = self.client.validator_set().clone();
         Ok(old.stage < Stage::Included

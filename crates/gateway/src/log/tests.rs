@@ -60,6 +60,21 @@ impl Machine {
     }
 }
 
+/// Bug 2873. The copy stands for that of a child, which has yet to begin its own program.
+#[test]
+fn a_start_outwaits_a_lock_that_is_about_to_end() {
+    let machine = Machine::new();
+    let copy = fs::File::open(machine.folder("owner")).unwrap();
+    lattice_files::lock(&copy, std::time::Duration::from_secs(60)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            drop(copy);
+        });
+        assert_eq!(machine.start().1, []);
+    });
+}
+
 /// Bug 178.
 #[test]
 fn a_strangers_file_is_no_record() {

@@ -1,7 +1,7 @@
 //! Making sure that the inbox and the outbox miss nothing which was final when they were asked.
 
 use super::Senders;
-use crate::{Gateway, questions::Care};
+use crate::{Gateway, questions::Care, quick::RULING_TIME};
 use futures::future::join_all;
 use lattice_http::{Code, Problem};
 use lattice_protocol::ChainName;
@@ -17,6 +17,15 @@ impl Gateway {
     pub(super) async fn make_current(&self) -> Result<(), Problem> {
         self.catch_up().await;
         self.confirm().await.map(drop)
+    }
+
+    /// The same, with the rulings on the blocks that have quick proofs now.
+    pub(super) async fn have_all_rulings(&self) -> Result<(), Problem> {
+        let tip = async { Ok(self.questions.chain(&self.chain, Care::Current).await?.finalized) };
+        let ((), tip) = tokio::try_join!(self.make_current(), tip)?;
+        let is_ruled = self.until(RULING_TIME, |it| it.core.final_number() >= tip.number).await;
+        let why = "the chain's newest block is final, and its ruling has not come yet";
+        is_ruled.then_some(()).ok_or_else(|| Code::Unavailable.because(why))
     }
 
     /// Waits until the senders' blocks that are final now have been read. Gives those that have not.

@@ -197,7 +197,7 @@ impl Outbox<'_> {
 
     async fn export(&self, mut after: Option<u64>) -> Result<Option<Vec<u8>>, Problem> {
         let Self(gateway, to) = *self;
-        gateway.make_current().await?;
+        gateway.have_all_rulings().await?;
         let (client, number) = (&gateway.questions.client, gateway.final_number());
         if number == 0 {
             return Ok(None);
@@ -314,7 +314,7 @@ impl Gateway {
 
     pub(super) async fn received_by(&self, receiver: &ChainName) -> Option<u64> {
         let client = self.questions.client.hasty();
-        let number = client.certain_chain(receiver).await.ok()?.finalized.number;
+        let number = client.by_rulings().certain_chain(receiver).await.ok()?.finalized.number;
         let tip = client.final_block(receiver, Some(number).filter(|it| *it > 0)?).await.ok()?;
         Some(client.letter(&tip, &self.chain, u64::MAX).await.ok()??.source.row.received)
     }

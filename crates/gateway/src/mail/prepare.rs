@@ -60,6 +60,10 @@ pub(super) struct Options {
     /// The hash of the rules to run, that of their module, or by default `newest`.
     #[param(value_type = Option<String>)]
     rules: Option<Wanted>,
+    /// As for a post.
+    // `false` saves three round trips on a busy chain, and is off for the same reason as there. Use it
+    // where the post does. See `journal/decisions/rules/ethereum-node.md`.
+    current: Option<bool>,
 }
 
 /// A bundle, and what the answer's headers say of it.
@@ -103,13 +107,14 @@ pub(super) async fn prepare(
     body: Body,
 ) -> Result<Response, Problem> {
     let gateway = gateway.serving(&name)?;
-    let (began, parent) = (Some(gateway.knock()), options.parent);
+    let is_current = options.current != Some(false);
+    let (began, parent) = (is_current.then(|| gateway.knock()), options.parent);
     let (body, upload) = receive(&gateway.limits, body, MAX_BUNDLE_BYTES as usize).await?;
     let post = blocking(move || {
         let bundle = Bundle::new(body);
         Post { body: bundle.hash(), mail: None, ..Post::new(bundle, parent) }
     });
-    let post = Post { purpose: Purpose::Trial, began, ..post.await };
+    let post = Post { purpose: Purpose::Trial, is_current, began, ..post.await };
     let make = gateway.across(|gateway| {
         let (options, post) = (options.clone(), post.clone());
         Box::pin(async move { gateway.make(options, post, caller).await })
@@ -163,7 +168,8 @@ impl Gateway {
 
     /// Another gateway, with other messages or a better machine, may have had a refused body stored.
     async fn stored_first_try(&self, post: &Post) -> Result<Option<Header>, Problem> {
-        let search = Post { purpose: Purpose::Search, began: None, ..post.clone() };
+        let search =
+            Post { purpose: Purpose::Search, is_current: true, began: None, ..post.clone() };
         Ok(match self.hand_over(search, Box::new(())).await? {
             Reply::Taken(BlockStatus { header, .. }) | Reply::Placed(Place::Taken(header)) => {
                 Some(header)
@@ -211,6 +217,8 @@ impl Gateway {
                 .filter(|it| !it.bundle.is_empty())
                 .ok_or_else(empty);
         }
+        // These runs take turns, so a chain's first busy blocks would queue behind the interpreter.
+        Runner::expect(&rules);
         let time_ms =
             options.time_ms.unwrap_or(self.relay_time(mailbox.time_ms).await?.max(mailbox.time_ms));
         if time_ms < mailbox.time_ms.max(1) {
@@ -231,7 +239,7 @@ impl Gateway {
             let _turn = turn;
             match offer {
                 Ok(offer) => client.with_most(place, block, offer).await,
-                Err(letters) => blocking(move || block.with_all(client.runner(), letters)).await,
+                Err(letters) => client.with_all(place.0, block, letters).await,
             }
         });
         let Prepared { bundle, opened, head, at_fault } =

@@ -96,6 +96,24 @@ async fn own_blocks_whose_proofs_expired_unseen_are_proven_by_their_child() {
     assert_eq!(gateway.get(&format!("{first}/proof")).await.0, 410);
 }
 
+/// Bug 2870. Another producer has made the block, and a reader has had its proof fetched.
+#[tokio::test]
+async fn a_remembered_proof_does_not_hide_a_block_that_has_expired_since() {
+    let (_, _, _, proofs) = three_blocks().await;
+    let (validators, archive) = (Validators::start(4).await, tempdir().unwrap());
+    let folder = Some(archive.path().into());
+    let gateway = validators.gateway_with(tempdir().unwrap(), None, folder).await;
+    let (first, info) =
+        (format!("/v1/blocks/{}", proofs[0].ruling.block), validators.chain.lock().clone());
+    keep_only(&validators, &proofs);
+    *validators.chain.lock() = info;
+    assert_eq!(gateway.get(&format!("{first}/proof")).await.0, 200);
+    keep_only(&validators, &proofs[2..]);
+    let (status, told) =
+        until(async || Some(gateway.get(&first).await).filter(|it| it.0 != 503)).await;
+    assert_eq!((status, &told["stage"]), (200, &json!("final")));
+}
+
 #[tokio::test]
 async fn damage_is_repaired_or_is_a_gap_and_is_never_served() {
     let (validators, gateway, archive, proofs) = three_blocks().await;

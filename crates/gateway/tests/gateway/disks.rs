@@ -40,18 +40,30 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
 /// A balancer sends no more posts once it is not ready, so it must find out by itself.
 #[tokio::test]
 async fn it_is_not_ready_from_a_failed_write_until_its_disk_works_again() {
-    let validators = Validators::start(4).await;
-    let gateway = validators.gateway().await;
-    let is_ready = async || (gateway.get("/readyz").await.0 == 200).then_some(());
-    until(is_ready).await;
-    let queue = gateway.data.path().join("queue");
-    std::fs::remove_dir(&queue).unwrap();
-    until(async || gateway.post("", "one").await.1["detail"].as_str()?.find("disk")).await;
-    assert_eq!(gateway.get("/readyz").await.0, 503);
-    assert_eq!(gateway.get("/v1/status").await.1["synced"], false);
-    std::fs::create_dir(&queue).unwrap();
-    until(is_ready).await;
-    assert_eq!(std::fs::read_dir(gateway.data.path().join("queue")).unwrap().count(), 0);
+    for is_full in [true, false] {
+        let validators = Validators::start(4).await;
+        let gateway = validators.gateway().await;
+        let is_ready = async || (gateway.get("/readyz").await.0 == 200).then_some(());
+        until(is_ready).await;
+        let queue = gateway.data.path().join("queue");
+        follow(&queue);
+        if is_full {
+            set_fault(&queue, Some(Fault::Full))
+        } else {
+            std::fs::remove_dir(&queue).unwrap()
+        }
+        until(async || gateway.post("", "one").await.1["detail"].as_str()?.find("disk")).await;
+        assert_eq!(gateway.get("/readyz").await.0, 503);
+        assert_eq!(gateway.get("/v1/status").await.1["synced"], false);
+        if is_full {
+            set_fault(&queue, None)
+        } else {
+            std::fs::create_dir(&queue).unwrap()
+        }
+        until(is_ready).await;
+        // A write that has failed at its sync is tried again, and its post was told so.
+        assert_eq!(std::fs::read_dir(&queue).unwrap().count(), usize::from(is_full));
+    }
 }
 
 /// The block's file has its name when the folder's sync fails, and so does the sync of its removal.

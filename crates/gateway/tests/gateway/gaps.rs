@@ -34,12 +34,19 @@ fn id(block: &Value) -> &str {
 
 /// Returns once the post is turned away for the lack of `block`.
 async fn waits_for(gateway: &Gateway, query: &str, block: &Value) {
+    refuses_with(gateway, query, id(block)).await;
+}
+
+/// The same for a damaged file that is the only copy of its record, and so tells no more than its number.
+async fn waits_for_damaged(gateway: &Gateway, query: &str, block: &Value) {
+    refuses_with(gateway, query, &format!("block {}, whose record", block["number"])).await;
+}
+
+async fn refuses_with(gateway: &Gateway, query: &str, words: &str) {
     until(async || {
         let (status, body) = gateway.post(query, "new").await;
         assert_eq!(status, 503, "{body}");
-        // A file that is the only copy of its record tells no more than its number.
-        let names = [id(block).into(), format!("block {}, whose record", block["number"])];
-        names.iter().any(|name| body["detail"].to_string().contains(name)).then_some(())
+        body["detail"].to_string().contains(words).then_some(())
     })
     .await;
 }
@@ -155,7 +162,10 @@ async fn a_damaged_file_is_a_gap_even_at_the_end_of_the_queue() {
         let block = &blocks[number - 1];
         fs::write(file_of(disk.path(), id(block)), "junk").unwrap();
         let gateway = validators.gateway_on(disk, None).await;
-        waits_for(&gateway, "", block).await;
+        match number {
+            3 => waits_for_damaged(&gateway, "", block).await,
+            _ => waits_for(&gateway, "", block).await,
+        }
         assert_eq!(gateway.get("/readyz").await.0, 503);
         let parent = format!("parent={}", id(&blocks[number - 2]));
         assert_eq!(gateway.patiently(&parent, BUNDLES[number - 1]).await.1["id"], block["id"]);
@@ -170,7 +180,7 @@ async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent(
     let (blocks, disk) = losing(&validators, &[]).await;
     fs::write(file_of(disk.path(), id(&blocks[2])), "junk").unwrap();
     let gateway = validators.gateway_on(disk, None).await;
-    waits_for(&gateway, "", &blocks[2]).await;
+    waits_for_damaged(&gateway, "", &blocks[2]).await;
     let (status, _) = gateway.post(&format!("parent={}", id(&blocks[1])), "another").await;
     assert_ne!(status, 200, "another block has its place");
 }
@@ -184,7 +194,7 @@ async fn only_a_force_of_its_own_number_gives_a_damaged_block_up_and_that_outlas
     }
     let parent = format!("parent={}", id(&blocks[0]));
     let gateway = validators.gateway_on(disk, Some(3)).await;
-    waits_for(&gateway, &parent, &blocks[1]).await;
+    waits_for_damaged(&gateway, &parent, &blocks[1]).await;
     let forced = validators.gateway_on(copy_of(&gateway), Some(2)).await;
     let (status, another) = forced.patiently(&parent, "another").await;
     assert_eq!(status, 200, "{another}");
@@ -235,7 +245,7 @@ async fn two_damaged_blocks_keep_their_places_and_no_rate_keeps_them_out() {
     validators.chain.lock().allowance.interval_ms = 600_000;
     let gateway = validators.gateway_on(disk, None).await;
     waits_for(&gateway, "", &blocks[1]).await;
-    waits_for(&gateway, &format!("parent={ZEROS}"), &blocks[0]).await;
+    waits_for_damaged(&gateway, &format!("parent={ZEROS}"), &blocks[0]).await;
     for (block, bundle) in blocks.iter().zip(BUNDLES) {
         let [parent, head] = ["parent", "head"].map(|name| block[name].as_str().unwrap());
         let query = format!("parent={parent}&head={head}");

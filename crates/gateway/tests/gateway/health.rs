@@ -54,6 +54,22 @@ async fn a_blocks_status_names_the_limit_for_which_backers_refuse_it() {
     until(async || names_it().await.then_some(())).await;
 }
 
+/// Bug 2821.
+#[tokio::test]
+async fn a_busy_backer_is_left_alone_for_as_long_as_it_asks() {
+    let (validators, asked) =
+        (Validators::start(4).await, std::sync::Arc::new(parking_lot::Mutex::new(Vec::new())));
+    let times = asked.clone();
+    validators.script(move |at, path| {
+        times.lock().extend((at == 0 && path == ["hand-in"]).then(std::time::Instant::now));
+        (path == ["hand-in"]).then(|| Code::Busy.because("later").retry_in(3000).into_response())
+    });
+    let gateway = validators.gateway().await;
+    gateway.patiently("", "one").await;
+    let [first, second] = until(async || asked.lock().first_chunk().copied()).await;
+    assert!((second - first).as_millis() >= 2990, "{:?}", second - first);
+}
+
 /// Bugs 1022 and 1030. Each backer fails once, and is then busy.
 #[tokio::test]
 async fn a_burst_that_failed_runs_have_used_up_does_not_hide_them() {

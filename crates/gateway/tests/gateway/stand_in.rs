@@ -90,6 +90,7 @@ impl Validators {
             interval_ms: own.interval_ms,
             burst: own.burst,
             granted_ms: 0,
+            granted_through: None,
             sequence: 0,
             registrar_sequence: 0,
             allowance: own.allowance(),
@@ -127,6 +128,7 @@ impl Validators {
                 (at, ["chains", name, "voucher"]) => {
                     as_voucher(server.answer(at, &["chains", name, "proof"], "")).await
                 }
+                (_, ["locks"]) => Json(lattice_http::wire::Locks::default()).into_response(),
                 (at, ["blocks", id, "stage"]) => {
                     let scripted = server.script.lock()(at, &["blocks", id, "stage"]);
                     match scripted {

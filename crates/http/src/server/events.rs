@@ -4,7 +4,7 @@
 //! The stream reads final blocks one by one as the client takes them, so it misses none, and a
 //! slow client costs no memory.
 
-use super::{Hint, Path, Permit, Query, Site, routes::Since};
+use super::{Hint, Path, Permit, Query, Site, Subject, routes::Since};
 use crate::{
     Code, Problem,
     history::FinalBlock,
@@ -84,7 +84,7 @@ pub(super) async fn chain_events(
     let permit = site.limits.streams.take(1)?;
     // Where the caller names the start, an old tip changes nothing that it is sent.
     let hint = Hint { hint: hint || after.is_some() };
-    let newest = site.current(hint, || site.reads.chain(&name)).await?.finalized.number;
+    let newest = site.chain(&name, hint).await?.finalized.number;
     let mut next = after.map_or(newest.max(1), |after| after.saturating_add(1));
     if next <= newest
         && let Err(problem) = site.reads.final_block(&name, next, Duration::ZERO).await
@@ -109,7 +109,13 @@ pub(super) async fn chain_events(
     let start = (after.is_none() && is_event_source(&headers))
         .then(|| Event::default().id((next - 1).to_string()));
     let finals = stream::unfold((site, name, next), move |(site, name, number)| async move {
-        let FinalBlock { header, proof, .. } = final_block(&site, &name, number, since).await?;
+        // Proofs are to verify everywhere and for good, and a later stage must not follow `final`.
+        let is_plain = !options.proofs && options.stages != Some(true);
+        let (header, proof) = tokio::select! {
+            biased;
+            quick = site.reads.quick_proof(Subject::Number(&name, number)), if is_plain => (quick.header, None),
+            block = final_block(&site, &name, number, since) => block.map(|it| (it.header, it.proof))?,
+        };
         let event =
             event(BlockStatus::new(&header, Stage::Final), proof.filter(|_| options.proofs));
         Some((Some(event.id(number.to_string())), (site, name, number + 1)))

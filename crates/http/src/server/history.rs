@@ -4,7 +4,7 @@
 //! begins with that block, and gets its error. So no gap is ever inside a page, or passed over.
 
 use super::{
-    Caller, Hint, Path, Permit, Query, Site,
+    Caller, Hint, Path, Permit, Query, Site, Subject,
     rate::Meter,
     routes::{Since, send_json, to_json},
 };
@@ -59,7 +59,8 @@ pub(super) async fn history(
     let (site, name, first) = (&site, &name, after.saturating_add(1));
     let last = after.saturating_add(count.map_or(PAGE_BLOCKS, u64::from).min(PAGE_BLOCKS));
     let read = |wait| site.reads.final_block(name, first, wait);
-    let start = match site.denying((Duration::ZERO, hint), read).await {
+    let start = match site.denying(Subject::Number(name, first), (Duration::ZERO, hint), read).await
+    {
         Err(problem) if problem.code == Code::NotFinal => {
             return send_json(&site.limits, to_json(&HistoryPage::default()));
         }

@@ -1,6 +1,6 @@
 //! The reads that take a bundle with mail apart.
 
-use super::{Binary, Caller, Hint, Path, Query, Site, rulings::Subject, send};
+use super::{Binary, Caller, Hint, Path, Query, Site, send};
 use crate::{Code, Problem, only_final, wire::Stage};
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
@@ -51,7 +51,7 @@ pub(super) async fn letter(
     Path((id, to)): Path<(BlockId, ChainName)>,
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
-    let proof = site.ruling(Subject::Block(id), (Duration::ZERO, hint));
+    let proof = site.ruling(id, (Duration::ZERO, hint));
     let proof = only_final(proof.await?)?;
     if proof.header.mail.is_none() {
         return send(&site.limits, Bytes::new());

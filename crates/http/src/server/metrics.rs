@@ -28,7 +28,9 @@ pub fn from_registry(text: &str) -> String {
         let time = UNITS.iter().find_map(|(unit, size)| Some((name.strip_suffix(unit)?, size)));
         let time = time.filter(|_| kind != "histogram");
         let new = time.map_or(name.into(), |(stem, _)| format!("{stem}_seconds"));
-        let total = if kind == "counter" { "_total" } else { "" };
+        // A counter that [`metric`] has written has it already.
+        let lacks_total = kind == "counter" && !rest.contains(&format!("\n{name} "));
+        let total = if lacks_total { "_total" } else { "" };
         let mut text = format!("# HELP {new}{total} {help}\n# TYPE {new}{total} {kind}\n");
         for (rest, value) in lines.filter_map(|line| line.strip_prefix(name)?.rsplit_once(' ')) {
             text += &match time {
@@ -82,4 +84,11 @@ fn counters_keep_their_help_and_times_come_in_seconds() {
     let expected =
         [("a_seconds_total", "A", 0.5), ("b_seconds{of=\"x y\"}", "B", 1.5), ("c", "C", 7.0)];
     assert_eq!(from_registry(registry), expected.map(|(it, help, n)| metric(it, help, n)).concat());
+}
+
+#[cfg(test)]
+#[test]
+fn a_counter_is_described_under_the_name_of_its_series() {
+    let own = metric("kills_total", "Kills", 2);
+    assert_eq!(from_registry(&own), own);
 }

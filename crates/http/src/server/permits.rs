@@ -178,7 +178,7 @@ impl Permits {
         self.take_for(Caller::current(), size)
     }
 
-    pub(super) fn take_for(&self, caller: Caller, size: usize) -> Result<Permit, Problem> {
+    pub fn take_for(&self, caller: Caller, size: usize) -> Result<Permit, Problem> {
         self.take_on(Account::Of(caller), size)
     }
 

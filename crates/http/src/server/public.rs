@@ -3,6 +3,7 @@
 //! Any page may read, since no read goes by a cookie or changes anything. No page is given leave to
 //! post: a gateway signs whatever it is sent.
 
+use crate::wire::GENESIS_HEADER;
 use axum::{
     extract::Request,
     http::{HeaderValue, Method, StatusCode, header::*},
@@ -33,9 +34,12 @@ pub(super) async fn label(request: Request, next: Next) -> Response {
     let is_open = is_public && is_read(request.method().as_str().as_bytes());
     let life = life(request.uri().path());
     let mut response = next.run(request).await;
-    let life = life.filter(|_| response.status() == StatusCode::OK).unwrap_or("no-store");
+    let life = life.filter(|_| response.status() == StatusCode::OK);
     let headers = response.headers_mut();
-    headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(life));
+    headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static(life.unwrap_or("no-store")));
+    if life.is_some() && headers.contains_key(GENESIS_HEADER) {
+        headers.entry(VARY).or_insert(HeaderValue::from_static(GENESIS_HEADER));
+    }
     if is_open {
         headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
         headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));

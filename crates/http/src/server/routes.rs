@@ -6,7 +6,6 @@ use super::{
     events, history,
     letters::{self, Wanted},
     rate::Meter,
-    rulings::Subject,
     send,
 };
 use crate::{
@@ -35,11 +34,22 @@ use utoipa::{
 
 const LONGEST_WAIT_MS: u64 = 60_000;
 
+/// The blocks that a read is about.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    /// None: it is about what orders have done.
+    Terms,
+    Block(BlockId),
+    Number(&'a ChainName, u64),
+    Chain(&'a ChainName),
+    Chains,
+}
+
 /// Where the answers come from. After `wait`, each gives the answer that it has then.
 #[async_trait]
 pub trait Reads: Send + Sync + 'static {
     /// Waits until the block has reached `until`. Unless a hint will do, a stage before an end
-    /// misses nothing that was on the relay chain at this call.
+    /// misses nothing that was on the relay chain at this call, and no quick proof.
     async fn block(
         &self,
         id: BlockId,
@@ -51,7 +61,7 @@ pub trait Reads: Send + Sync + 'static {
     /// The proof that the block is final, invalid or orphaned.
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem>;
     /// It never ends if this server gets none for the block.
-    async fn quick_proof(&self, _: BlockId) -> QuickProof {
+    async fn quick_proof(&self, _: Subject<'_>) -> QuickProof {
         std::future::pending().await
     }
     async fn chain(&self, name: &ChainName) -> Result<ChainInfo, Problem>;
@@ -91,22 +101,19 @@ pub trait Reads: Send + Sync + 'static {
         None
     }
     /// For a server that answers from a copy of the state: waits until that has all that is final
-    /// now. False if there is no such copy, so that reading again would bring nothing newer.
-    async fn refresh(&self) -> Result<bool, Problem> {
+    /// now, also by a quick proof of the subject. False if there is no such copy, so that reading again
+    /// would bring nothing newer.
+    async fn refresh(&self, _: Subject<'_>) -> Result<bool, Problem> {
         Ok(false)
-    }
-    /// Whether it has such a copy.
-    fn has_state(&self) -> bool {
-        false
     }
     /// The chain's blocks as they reach stages other than final. It may miss some.
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
     async fn status(&self) -> NodeStatus;
     /// Why it cannot serve now, if it cannot.
     fn readiness(&self) -> Result<(), Problem>;
-    /// Why it cannot do its work although it serves reads, if it cannot.
-    fn fitness(&self) -> Result<(), Problem> {
-        Ok(())
+    /// Why it cannot do its work although it may serve reads, the gravest cause first.
+    fn unfitness(&self) -> Vec<Problem> {
+        Vec::new()
     }
     fn metrics(&self) -> String;
 }
@@ -159,31 +166,61 @@ impl Site {
     }
 
     /// Runs a read of the state, which unless a hint will do has all that is final now.
-    pub(super) async fn current<T, F: Future<Output = Result<T, Problem>>>(
+    async fn current<T, F: Future<Output = Result<T, Problem>>>(
         &self,
+        subject: Subject<'_>,
         hint: Hint,
         read: impl Fn() -> F,
     ) -> Result<T, Problem> {
         if hint.hint {
-            return self.denying((Duration::ZERO, hint), |_| read()).await;
+            return self.denying(Subject::Terms, (Duration::ZERO, hint), |_| read()).await;
         }
         self.admitted(async {
-            self.reads.refresh().await?;
+            self.reads.refresh(subject).await?;
             read().await
         })
         .await
     }
 
+    pub(super) async fn chain(&self, name: &ChainName, hint: Hint) -> Result<ChainInfo, Problem> {
+        self.current(Subject::Chain(name), hint, || self.reads.chain(name)).await
+    }
+
+    pub(super) async fn ruling(
+        &self,
+        id: BlockId,
+        care: (Duration, Hint),
+    ) -> Result<Proof, Problem> {
+        self.denying(Subject::Block(id), care, |wait| self.reads.ruling(id, wait)).await
+    }
+
+    /// The quick proof of `subject` if one will do and comes first, and else what `ruled` gives.
+    async fn either_proof(
+        &self,
+        (subject, Kind { quick }, since): (Subject<'_>, Kind, Since),
+        ruled: impl Future<Output = Result<Json<Proof>, Problem>>,
+    ) -> Result<Json<EitherProof>, Problem> {
+        Ok(Json(tokio::select! {
+            biased;
+            mut proof = self.reads.quick_proof(subject), if quick => {
+                proof.links.retain(|link| since.lacks(link.epoch));
+                EitherProof::Quick(proof)
+            }
+            proof = ruled => EitherProof::Ruled(proof?.0),
+        }))
+    }
+
     /// Runs a read whose "no" may only show that this server is behind, and makes sure of that.
     pub(super) async fn denying<T, F: Future<Output = Result<T, Problem>>>(
         &self,
+        subject: Subject<'_>,
         (wait, Hint { hint }): (Duration, Hint),
         read: impl Fn(Duration) -> F,
     ) -> Result<T, Problem> {
         let is_denial = |code| code == Code::UnknownChain || code == Code::NotFinal && !hint;
         let checked = async {
             match read(wait).await {
-                Err(no) if is_denial(no.code) && self.reads.refresh().await? => {
+                Err(no) if is_denial(no.code) && self.reads.refresh(subject).await? => {
                     read(Duration::ZERO).await
                 }
                 answer => answer,
@@ -249,7 +286,7 @@ impl Wait {
 
 #[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Since {
+pub struct Since {
     /// The caller has this epoch's genesis, so the links that lead up to it are left out.
     since: Option<u32>,
 }
@@ -258,9 +295,14 @@ impl Since {
     pub fn trim(self, mut proof: Proof) -> Json<Proof> {
         let later = proof.anchor.iter_mut().map(|anchor| &mut anchor.links);
         for links in later.chain([&mut proof.links]) {
-            links.retain(|link| Some(link.epoch) > self.since);
+            links.retain(|link| self.lacks(link.epoch));
         }
         Json(proof)
+    }
+
+    /// Whether the caller needs the link that leads to this epoch.
+    pub fn lacks(self, epoch: u32) -> bool {
+        Some(epoch) > self.since
     }
 
     /// Whether the caller is known to take this epoch's word.
@@ -355,16 +397,14 @@ async fn proof(
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
     (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
-    Query(Kind { quick }): Query<Kind>,
+    Query(kind): Query<Kind>,
     meter: Option<Extension<Meter>>,
 ) -> Result<Json<EitherProof>, Problem> {
-    let ruling = tokio::select! {
-        biased;
-        proof = site.reads.quick_proof(id), if quick => return Ok(Json(EitherProof::Quick(proof))),
-        ruling = site.ruling(Subject::Block(id), (wait.time(), hint)) => ruling?,
+    let ruled = async {
+        let ruling = site.ruling(id, (wait.time(), hint)).await?;
+        site.anchored(only_final(ruling)?, (since, anchoring), meter).await
     };
-    let Json(proof) = site.anchored(only_final(ruling)?, (since, anchoring), meter).await?;
-    Ok(Json(EitherProof::Ruled(proof)))
+    site.either_proof((Subject::Block(id), kind, since), ruled).await
 }
 
 /// The proof of a block's end: final, invalid, orphaned or lapsed.
@@ -377,7 +417,7 @@ async fn ruling(
     Query(hint): Query<Hint>,
     Query(since): Query<Since>,
 ) -> Result<Json<Proof>, Problem> {
-    site.ruling(Subject::Block(id), (wait.time(), hint)).await.map(|proof| since.trim(proof))
+    site.ruling(id, (wait.time(), hint)).await.map(|proof| since.trim(proof))
 }
 
 /// A chain's tips, backers and terms.
@@ -388,7 +428,7 @@ async fn chain(
     Path(name): Path<ChainName>,
     Query(hint): Query<Hint>,
 ) -> Result<Json<ChainInfo>, Problem> {
-    site.current(hint, || site.reads.chain(&name)).await.map(Json)
+    site.chain(&name, hint).await.map(Json)
 }
 
 /// A chain's module and limits.
@@ -400,7 +440,8 @@ async fn rules(
     Query(At { number, hash }): Query<At>,
     Query(hint): Query<Hint>,
 ) -> Result<Response, Problem> {
-    let rules = site.current(hint, || site.reads.rules(&name, number, hash)).await?;
+    let rules =
+        site.current(Subject::Terms, hint, || site.reads.rules(&name, number, hash)).await?;
     send_json(&site.limits, to_json(&rules))
 }
 
@@ -415,21 +456,27 @@ pub(super) fn send_json(limits: &Limits, json: Vec<u8>) -> Result<Response, Prob
 
 /// The finality proof of a chain's block, by number.
 #[utoipa::path(get, path = "/v1/chains/{name}/final/{number}",
-    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint, Since, Anchoring),
-    responses((status = 200, description = "Its proof", body = Proof)))]
+    params(("name" = ChainName, Path), ("number" = u64, Path), Wait, Hint, Since, Anchoring, Kind),
+    responses((status = 200, description = "Its proof. Only with `quick` may it be a `QuickProof`", body = EitherProof)))]
 async fn final_block(
     State(site): State<Site>,
     Path((name, number)): Path<(ChainName, u64)>,
     Query(wait): Query<Wait>,
     Query(hint): Query<Hint>,
     (Query(since), Query(anchoring)): (Query<Since>, Query<Anchoring>),
+    Query(kind): Query<Kind>,
     meter: Option<Extension<Meter>>,
-) -> Result<Json<Proof>, Problem> {
+) -> Result<Json<EitherProof>, Problem> {
     if number == 0 {
         return Err(Code::UnknownBlock.because("a chain's first block is number 1"));
     }
-    let proof = site.ruling(Subject::Number(&name, number), (wait.time(), hint));
-    site.anchored(proof.await?, (since, anchoring), meter).await
+    let subject = Subject::Number(&name, number);
+    let ruled = async {
+        let read = |wait| site.reads.final_block(&name, number, wait);
+        let proof = site.denying(subject, (wait.time(), hint), read).await?;
+        site.anchored(proof, (since, anchoring), meter).await
+    };
+    site.either_proof((subject, kind, since), ruled).await
 }
 
 /// The relay chain's height, and whether the answers here are current.
@@ -451,7 +498,9 @@ async fn health() -> &'static str {
 #[utoipa::path(get, path = "/readyz",
     responses((status = 200, description = "It is", body = String)))]
 async fn readiness(State(site): State<Site>) -> Result<&'static str, Problem> {
-    site.reads.readiness().and(site.reads.fitness())?;
+    let causes =
+        Vec::from_iter(site.reads.readiness().err().into_iter().chain(site.reads.unfitness()));
+    causes.first().map_or(Code::NotSynced, |gravest| gravest.code).for_each_of(causes)?;
     Ok("ready\n")
 }
 

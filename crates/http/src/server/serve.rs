@@ -7,10 +7,10 @@ use super::{
 };
 use crate::{Code, Problem};
 use axum::{
-    Router,
+    Extension, Router,
     middleware::{from_fn, from_fn_with_state},
 };
-use futures::TryFutureExt;
+use futures::{Stream, StreamExt, TryFutureExt};
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -22,6 +22,7 @@ use hyper_util::{
 use std::{
     convert::Infallible,
     future::poll_fn,
+    io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     num::NonZeroU32,
     sync::Arc,
@@ -54,6 +55,18 @@ impl From<TcpListener> for Door {
         Self { listener, tls: None, reads_per_second: None }
     }
 }
+
+/// A connection, and who has opened it.
+pub struct Call<S> {
+    pub stream: S,
+    pub from: IpAddr,
+    /// By another process of this server, which has done the TLS.
+    pub is_forwarded: bool,
+}
+
+/// Among the extensions of a request that came on a [forwarded](Call::is_forwarded) connection.
+#[derive(Clone, Copy)]
+pub struct Forwarded;
 
 /// Where a request came from. [`serve`] puts it among each request's extensions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,10 +139,27 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     router: Router,
 ) -> Infallible {
     let Door { listener, tls, reads_per_second } = door.into();
+    let calls = futures::stream::poll_fn(|context| {
+        let (stream, from) = std::task::ready!(listener.poll_accept(context))?;
+        let _ = stream.set_nodelay(true);
+        let call = Call { stream: transport(stream), from: from.ip(), is_forwarded: false };
+        Poll::Ready(Some(Ok(call)))
+    });
+    serve_calls(calls, (tls, reads_per_second), router).await
+}
+
+/// As [`serve`], for a server that has no port of its own.
+pub async fn serve_calls<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    calls: impl Stream<Item = io::Result<Call<S>>>,
+    (tls, reads_per_second): (Option<Tls>, Option<NonZeroU32>),
+    router: Router,
+) -> Infallible {
+    let mut calls = std::pin::pin!(calls);
     let router = router
         .layer(from_fn_with_state(reads_per_second.map(Rate::new), rate::limit))
         .layer(from_fn(events::keep_event_sources))
         .layer(from_fn(public::label));
+    let forwarded = router.clone().layer(Extension(Forwarded));
     let most = most_connections();
     let permits = Permits::new("connections", most, Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
@@ -138,19 +168,21 @@ pub async fn serve_over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         while connections.len() > most {
             connections.join_next().await;
         }
-        let (stream, caller) = match listener.accept().await {
-            Ok((stream, from)) => (stream, Caller::from(from.ip())),
-            Err(error) => {
+        let Call { stream, from, is_forwarded } = match calls.next().await {
+            None => return std::future::pending().await,
+            Some(Ok(call)) => call,
+            Some(Err(error)) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             }
         };
         while connections.try_join_next().is_some() {}
+        let caller = Caller::from(from);
         // Another connection gives way, since only half of them can be reserved.
         let Ok(permit) = permits.take_for(caller, 1).map(Arc::new) else { continue };
-        let _ = stream.set_nodelay(true);
-        let life = greet(transport(stream), tls.clone(), router.clone(), caller, permit.clone());
+        let (tls, router) = if is_forwarded { (None, &forwarded) } else { (tls.clone(), &router) };
+        let life = greet(stream, tls, router.clone(), caller, permit.clone());
         connections.spawn(CALLER.scope(caller, async move { drop(permit.hold(life).await) }));
     }
 }

@@ -2,8 +2,9 @@
 
 use crate::world::*;
 use bytes::Bytes;
+use lattice_client::Preparation;
 use lattice_executor::mail::Outbox;
-use lattice_mail::{Depot, Envelope, Mailbox, Opened, ROOM_BYTES, Room};
+use lattice_mail::{Depot, Envelope, Mailbox, Opened, ROOM_BYTES, Room, Row, Source};
 use lattice_relay::testing::chain;
 
 const LARGE: usize = 250_000;
@@ -84,4 +85,61 @@ fn no_new_message_pushes_out_a_kept_or_a_copied_one() {
     new_disk.follow(&chain(1), old.1.source, 0);
     new_disk.adopt_firmly(keeper, room, &mut Default::default());
     assert_eq!(kept(&new_disk), [8, 2]);
+}
+
+/// A block of the first chain that sends one large message to the second, with a mailbox in which so many
+/// were sent before and are not known to be taken.
+fn after_large_ones(world: &mut World, count: usize) -> Preparation {
+    world.mailboxes[0] = sending(&Mailbox::default(), 1, count, LARGE).mailbox;
+    world.preparation(0, &send_to(chain(1).as_str(), vec![7; LARGE]))
+}
+
+#[test]
+fn checkers_hold_a_producer_that_ignores_the_room_to_it() {
+    let mut world = World::new(4, 2);
+    let mut verdict_after = |count| {
+        let prepared = after_large_ones(&mut world, count).with_all(&RUNNER, Vec::new()).unwrap();
+        world.verdict(&world.honest(0, &prepared))
+    };
+    assert_eq!(verdict_after(66), Ok(()));
+    assert!(verdict_after(67).unwrap_err().contains("no room for more messages"));
+}
+
+#[test]
+fn an_envelope_that_counts_nothing_is_valid_only_in_an_earlier_releases_queue() {
+    let world = World::new(4, 2);
+    let body = send(1, &["hello"]);
+    let mut front = world.prepare(0, &body, &[]).unwrap().opened.envelope.before(&[]).to_vec();
+    front[15] = 0;
+    front.truncate(front.len() - 4);
+    let old = Opened::new(&front.into()).unwrap();
+    assert!(old.mailbox.ledger.is_empty() && old.mailbox.sent(&chain(1)) == 1);
+    let block = world.crafted(0, &old.envelope, &body);
+    world.rejects(&block, "does not count its messages");
+    assert_eq!(world.verdict_if(&block, |case| case.may_be_old = true), Ok(()));
+}
+
+#[test]
+fn only_a_true_receipt_makes_room() {
+    let mut world = World::new(4, 3);
+    let small = Vec::from_iter((0..8).flat_map(|_| send(1, &["hello"])));
+    let letter = world.make(0, &small, &[]).letter(1);
+    let taken = world.make(1, &send(2, &["hello"]), &[&letter]);
+    let (receipt, anothers) = (taken.letter(0).source, taken.letter(2).source);
+    let block = after_large_ones(&mut world, 67);
+    let with = |receipt: Source| {
+        let prepared = block.with_receipts(&RUNNER, Vec::new(), &|_| vec![receipt.clone()]);
+        let prepared = prepared.unwrap();
+        world.verdict(&world.honest(0, &prepared)).map(|()| prepared.opened)
+    };
+    let opened = with(receipt.clone()).unwrap();
+    // Of the second run of five, two are left, which count as the largest.
+    let left = 58 * (LARGE as u64 + 52) + 2 * ((256 << 10) + 52);
+    assert_eq!(opened.mailbox.ledger.loads()[&chain(1)], left);
+    assert_eq!(opened.mail().epoch, Some(1), "the relay chain refuses retired keys' receipts");
+
+    let row = Row { received: 67, ..receipt.row.clone() };
+    for forged in [Source { row: row.clone(), ..receipt }, Source { row, ..anothers }] {
+        assert!(with(forged).unwrap_err().contains("is not what"));
+    }
 }

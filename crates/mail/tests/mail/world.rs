@@ -138,9 +138,16 @@ impl World {
     }
 
     /// By a checker that remembers nothing.
-    pub fn verdict(&self, Block { header, bundle }: &Block) -> Result<(), String> {
+    pub fn verdict(&self, block: &Block) -> Result<(), String> {
+        self.verdict_if(block, |_| {})
+    }
+
+    pub fn verdict_if(&self, block: &Block, change: impl Fn(&mut Case)) -> Result<(), String> {
+        let Block { header, bundle } = block;
         let rules = self.net.state.chain(&header.chain).unwrap().rules_of(header).clone();
-        let case = Case { header: header.clone(), rules, source: Source::Whole(bundle.clone()) };
+        let mut case =
+            Case::new(&self.net.state, header.clone(), rules, Source::Whole(bundle.clone()));
+        change(&mut case);
         let genesis = self.net.validator_set.genesis().clone();
         let mut check = WasmValidation::new(ValidatorSet::new(genesis).unwrap()).begin(case);
         loop {

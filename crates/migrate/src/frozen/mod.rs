@@ -10,6 +10,8 @@ mod orders;
 mod shapes;
 mod snapshot_1;
 mod snapshot_3;
+#[cfg(test)]
+mod vectors;
 
 pub(crate) use machine::Machine;
 pub(crate) use shapes::{FirstHeader, KeySigned};

@@ -9,7 +9,7 @@ use super::{
         hash, hash_ballots, hash_parts, hash_values, hash_whole, list, take,
     },
 };
-use crate::replay::{Closed, FORGED, UNSETTLED};
+use crate::replay::{Closed, FORGED, Unsettled};
 use anyhow::{bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -97,7 +97,7 @@ fn read_changes(rest: &mut &[u8], machine: &mut Machine) -> anyhow::Result<Vec<u
         _ => bail!(Closed),
     };
     let arrivals: Option<(Chains, Progress)> = take(rest)?;
-    ensure!(arrivals.iter().all(|it| it.1.settled.is_some() && it.0.1.is_empty()), UNSETTLED);
+    ensure!(arrivals.iter().all(|it| it.1.settled.is_some() && it.0.1.is_empty()), Unsettled);
     let locations: Vec<(u16, Signed<Location>)> = take(rest)?;
     let none_away = hash_chains(&[], &Modules::new());
     let arrived = arrivals.as_ref().map(|(_, progress)| hash(&(none_away, hash(progress))));

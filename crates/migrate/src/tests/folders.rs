@@ -147,11 +147,13 @@ fn a_gateways_queue_crosses_and_a_damaged_block_keeps_its_place() {
         let (old, moved) = (stopped.root.join("gateway"), stopped.root.join("moved"));
         let queue = files_in(&old.join("queue")).unwrap();
         fs::write(&queue[0], "damage").unwrap();
+        fs::write(old.join("token"), "its clients have this").unwrap();
         assert!(move_gateway((&old, &old.join("inside")), &new).is_err());
         let other = Stopped::of_version(stopped.old.genesis().version % 3 + 1);
         assert!(move_gateway((&old, &moved), &other.closed(&other.successor()).0).is_err());
 
         let done = move_gateway((&old, &moved), &new).unwrap();
+        assert_eq!(fs::read(moved.join("token")).unwrap(), b"its clients have this");
         assert_eq!((done.queued, &done.damaged[..]), (queue.len() - 1, &queue[..1]));
         let files = files_in(&moved.join("inherited/queue")).unwrap();
         assert!(files.iter().map(|it| it.file_name()).eq(queue.iter().map(|it| it.file_name())));

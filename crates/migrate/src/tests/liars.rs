@@ -3,14 +3,17 @@
 use super::{Stopped, arrived, each_version};
 use crate::{
     Terms,
-    certificate::Certificate,
+    certificate::{Certificate, ClosingVote, message},
     evidence::{Evidence, Item},
     exchange::Revivers,
     meeting::Meeting,
     reports::{Report, Stage},
 };
 use lattice_node::ceremony::{Agreement, Body, ChoiceId, Folder, Letter, Vote};
-use lattice_protocol::{BlsSignature, Change, Digest, Machines, Signers, encode};
+use lattice_protocol::{
+    BlockId, BlsSignature, Change, Digest, Finalization, Machines, Proof, Signers, encode,
+    merkle::Tree,
+};
 use lattice_relay::State;
 use std::time::Duration;
 
@@ -41,6 +44,48 @@ fn a_block_is_kept_and_proven_although_liars_hold_back_its_finalization() {
             whole.account.tips
         );
     }
+}
+
+/// A finalization in view 200, of a block that nobody has.
+fn far_finalization(stopped: &Stopped) -> Item {
+    let proposal = [&[0, 0xc8, 1, 0xc7, 1], &[7; 32][..]].concat();
+    let (_, sum) = stopped.signed(&message(&stopped.old, true, &proposal));
+    let rest = [&proposal[..], &4_u64.to_be_bytes(), &[0b1110], &sum.0].concat();
+    Item::Certificate(Certificate::encode(&Finalization(rest.into())))
+}
+
+/// The proof of a block that is two beyond that of `proof`.
+fn two_beyond(stopped: &Stopped, mut proof: Proof) -> Item {
+    (proof.header.number, proof.header.parent) = (proof.header.number + 2, BlockId([7; 32]));
+    (proof.ruling.block, proof.index) = (proof.header.id(), 0);
+    let (tree, seal) = (Tree::new(vec![proof.ruling.leaf()]), &mut proof.finality_certificate);
+    seal.headers.truncate(1);
+    (seal.headers[0].rulings, proof.path) = (tree.root(), tree.path(0));
+    let vote = ClosingVote::on(&seal.headers[0]);
+    let (signers, sum) = stopped.signed(&vote.message(&stopped.old));
+    seal.finalization = vote.finalization(&stopped.old, &signers, sum);
+    Item::Proof(proof.into())
+}
+
+/// Bug 2960.
+#[test]
+fn they_agree_on_disks_that_end_on_a_notarized_block_and_were_shown_a_later_finalization() {
+    let room = Room::new();
+    let enter = |index| {
+        let mut own = room.stopped.evidence_of(0);
+        assert!(own.certificates.pop_last().is_some_and(|(_, it)| it.is_final));
+        let tip = own.proofs.values().next().unwrap().clone();
+        own.add(two_beyond(&room.stopped, tip)).unwrap();
+        own.add(far_finalization(&room.stopped)).unwrap();
+        assert_eq!(own.certificates.last_key_value().unwrap().1.view, 200);
+        room.enter(("shared", index), 1, own)
+    };
+    let mut meetings = Vec::from_iter((0..3).map(enter));
+    assert!(play(&mut meetings).is_some(), "{}", meetings[0].progress());
+    let successor = &meetings[0].chosen.as_ref().unwrap().successor;
+    let proven = room.stopped.closed(successor).1.into_iter().map(|it| it.header.number);
+    assert_eq!(Vec::from_iter(proven), [4]);
+    assert_eq!(successor.account.tips[&"busy".parse().unwrap()].0, 6);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod folders;
 mod liars;
 mod promised;
+mod unsettled;
 
 use crate::{
     Progress, certificate::ClosingVote, disk::DataFolder, evidence::Evidence, successor::Successor,

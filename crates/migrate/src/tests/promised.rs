@@ -19,7 +19,7 @@ fn stopping() -> (Net, [Serial; 3], [Header; 3]) {
     (net, serials, headers)
 }
 
-fn snapshot(net: &Net) -> Item {
+pub fn snapshot(net: &Net) -> Item {
     let seal = net.seal_state(net.state.root(), net.state.height());
     Item::Snapshot([encode(&seal), encode(&net.state)].concat().into())
 }
@@ -43,7 +43,7 @@ fn quick(net: &Net, header: &Header) -> QuickProof {
 }
 
 /// The others get only the fewest items, so those must give the same.
-fn revive(net: &Net, items: Vec<Item>) -> Successor {
+pub fn revive(net: &Net, items: Vec<Item>) -> Successor {
     let of = |items| Evidence::of(net.validator_set.clone(), items);
     let all = of(items);
     let successor = all.successor(Machines::AMPLE).unwrap();

@@ -21,9 +21,22 @@ use std::{
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// A greeting starts with this. The last byte is the version, as a digit.
 const MAGIC: [u8; 4] = [b'L', b'R', b'M', b'0' + MESH.version];
-const CLAIM_BYTES: usize = MAGIC.len() + size_of::<ValidatorIndex>() + 2 * size_of::<u64>();
+/// The magic, the caller and the [`Tag`]. Every version begins so, since one port serves several epochs.
+pub const OPENING_BYTES: usize = MAGIC.len() + size_of::<ValidatorIndex>() + size_of::<Tag>();
+const CLAIM_BYTES: usize = OPENING_BYTES + 2 * size_of::<u64>();
 pub const BYTES: usize = CLAIM_BYTES + blake3::OUT_LEN;
 pub const REFUSAL_BYTES: usize = blake3::OUT_LEN;
+
+/// Says which epoch a caller wants, and proves nothing.
+pub type Tag = [u8; 8];
+
+pub(super) fn tag_of(namespace: &[u8]) -> Tag {
+    *blake3::hash(namespace).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+pub fn tag_in(opening: &[u8; OPENING_BYTES]) -> Tag {
+    *opening.last_chunk().expect("an opening is longer")
+}
 
 /// A greeting whose MAC holds. Whoever saw it on its way can send it again.
 pub struct Greeting {
@@ -37,9 +50,8 @@ pub struct Greeting {
 
 pub fn write(shared: &Shared, to: ValidatorIndex) -> io::Result<Vec<u8>> {
     let sent_us = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-    let claim =
-        [&MAGIC[..], &shared.me.to_le_bytes(), &sent_us.to_le_bytes(), &shared.boot.to_le_bytes()]
-            .concat();
+    let opening = [&MAGIC[..], &shared.me.to_le_bytes(), &tag_of(&shared.namespace)].concat();
+    let claim = [&opening[..], &sent_us.to_le_bytes(), &shared.boot.to_le_bytes()].concat();
     Ok([&claim[..], mac(shared, to, &claim)?.as_bytes()].concat())
 }
 
@@ -69,7 +81,8 @@ fn parse(claim: &[u8]) -> io::Result<(ValidatorIndex, [u64; 2])> {
     let from = ValidatorIndex::from_le_bytes([*low, *high]);
     let known = MESH.check(version.wrapping_sub(b'0'));
     known.inspect_err(|unknown| warn(from, unknown)).map_err(io::Error::other)?;
-    let numbers: [[u8; 8]; 2] = numbers.as_chunks().0.try_into().map_err(io::Error::other)?;
+    let [_tag, numbers @ ..]: [[u8; 8]; 3] =
+        numbers.as_chunks().0.try_into().map_err(io::Error::other)?;
     Ok((from, numbers.map(u64::from_le_bytes)))
 }
 
@@ -103,7 +116,7 @@ mod tests {
 
     #[test]
     fn a_greeting_of_another_version_is_refused_as_such() {
-        assert_eq!(parse(&[&MAGIC[..], &[7], &[0; 17]].concat()).unwrap().0, 7);
+        assert_eq!(parse(&[&MAGIC[..], &[7], &[0; 25]].concat()).unwrap().0, 7);
         let error = parse(b"LRM9\0\0").unwrap_err();
         assert!(error.to_string().contains("format version 9"), "{error}");
     }

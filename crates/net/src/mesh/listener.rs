@@ -9,6 +9,7 @@ use super::{
     greeting::{self, Greeting},
     handshake, rivals,
 };
+use crate::sockets::Callers;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
@@ -19,7 +20,7 @@ use std::{
 };
 use tokio::{
     io::AsyncReadExt,
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep, sleep_until, timeout},
 };
@@ -85,7 +86,7 @@ struct Listener {
     handshakes: JoinSet<()>,
 }
 
-pub async fn serve(shared: Arc<Shared>, socket: TcpListener) {
+pub async fn serve(shared: Arc<Shared>, mut socket: Callers) {
     let places = |ip: Option<IpAddr>| Places { source: ip.map(source), ..Places::default() };
     let members = shared.peers.iter().map(|peer| places(peer.ip())).collect();
     let mut listener = Listener {

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use lattice_consensus::{Finalized, Mode};
 use lattice_http::{
     Problem,
-    server::{Hint, Path, Query, Wait},
+    server::{Hint, Path, Query, Subject, Wait},
     wire::{EarlyVoucher, Outline, Voucher},
 };
 use lattice_protocol::{ChainName, ChainProof, Digest, ReaderWitness};
@@ -50,7 +50,7 @@ pub async fn chain_proof(
     }
     let hint = hint && api.state()?.chain(&name).is_some();
     let height = {
-        let state = api.current_state(Hint { hint }).await?;
+        let state = api.state_for(Subject::Chain(&name), hint).await?;
         registered(&state, &name).map(|_| state.height())?
     };
     let is_news = |newest: &Finalized| {

@@ -13,16 +13,16 @@ use lattice_http::{
     server::{Binary, Hint, Query, send},
 };
 use lattice_protocol::{
-    BlockId, ChainName, Change, ChangeInfo, Digest, Location, Proposal, Signed, ValidatorIndex,
-    encode,
+    BlockId, ChainName, Change, ChangeInfo, Closing, Digest, Location, Proposal, Signed,
+    ValidatorIndex, encode,
 };
 use lattice_relay::Rejection;
 use serde::Deserialize;
 use std::sync::Arc;
 use utoipa::IntoParams;
 
-/// Room for a signal with the URLs of the most validators.
-const MAX_CHANGE_BYTES: usize = crate::ceremony::MOST_URL_BYTES + (16 << 10);
+/// Room for a dealing among the most validators, or a signal with their longest URLs.
+const MAX_CHANGE_BYTES: usize = 300 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -164,6 +164,22 @@ pub async fn genesis(
     let light = || epoch.genesis().without_records().to_json().into();
     let json = send(&api.limits, kept.get_or_init(light).clone())?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+/// The digest of the places in this validator's genesis, and of all else that its hash leaves out.
+#[utoipa::path(get, path = "/v1/change/hints",
+    responses((status = 200, description = "The digest", body = Digest)))]
+pub async fn hints(State(api): State<Arc<Api>>) -> Json<Digest> {
+    Json(lattice_client::hints_of(api.validator.validator_set().genesis()))
+}
+
+/// The last epoch's closing, which ends the links in this one's genesis.
+#[utoipa::path(get, path = "/v1/change/closing",
+    responses((status = 200, description = "Null in a first epoch", body = Option<Closing>,
+        content_type = "application/json")))]
+pub async fn closing(State(api): State<Arc<Api>>) -> Result<Json<Option<Closing>>, Problem> {
+    api.link()?;
+    Ok(Json(api.validator.validator_set().links().pop().and_then(|own| own.closing)))
 }
 
 #[derive(Deserialize, IntoParams)]

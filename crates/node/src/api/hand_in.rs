@@ -16,8 +16,7 @@ use lattice_http::{
     pass::{PASS_HEADER, Pass, SignedPass},
     question::{RUN_NONCE_HEADER, nonce, overrun},
     server::{
-        Binary, Caller, Connection, Hint, Permit, Query, Reads, declared_length, receive,
-        receive_on,
+        Binary, Caller, Connection, Hint, Permit, Query, declared_length, receive, receive_on,
     },
     wire::{ASK_BYTES, HEARTBEAT, HandInStep, MAX_TEAM, SIGNED_HEADER, UNBUFFERED},
 };
@@ -193,6 +192,7 @@ async fn answer(
         place.waiting.hold(receive_on(&place.upload, body, ASK_BYTES)).await??;
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
+    api.validator.ask_for_seat(&header);
     let (validator, saving) = (api.validator.clone(), header.saving());
     let (work, reading) = begin(api, header, backers, place, (body, nonce));
     if step == Some(Step::Send) {
@@ -375,7 +375,7 @@ pub(super) async fn checked<T: DeserializeOwned + 'static>(
     };
     match run().await {
         Err(no) if is_doubtful(no.code) => {
-            waiting.hold(upload.hold(api.refresh())).await???;
+            waiting.hold(upload.hold(api.until_current())).await???;
             run().await
         }
         answer => answer,

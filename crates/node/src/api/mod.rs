@@ -15,6 +15,7 @@ mod halt;
 mod hand_in;
 mod heirlooms;
 mod idle_mailboxes;
+mod locks;
 mod mailboxes;
 mod moved;
 mod padded;
@@ -29,6 +30,7 @@ mod seat;
 mod stage_proof;
 mod stripes;
 mod trials;
+mod turn;
 mod untaken;
 mod waiting;
 
@@ -71,6 +73,10 @@ struct Api {
     /// A simulated validator has none.
     data: Option<PathBuf>,
     predecessor: predecessor::Predecessor,
+    /// Asks the other validators on behalf of readers.
+    peers: lattice_client::Client,
+    /// Set once a relay block has shown that this run has all that was final at its start.
+    was_current: tokio::sync::OnceCell<()>,
     metrics: Metrics,
     idle_mailboxes: idle_mailboxes::IdleMailboxes,
     depots: untaken::Depots,
@@ -125,6 +131,7 @@ struct Api {
         arrived::arrived,
         stage_proof::stage_proof,
         quick_proof::quick_proof,
+        locks::locks,
         records::block_header,
         records::validators,
         records::disputes,
@@ -142,6 +149,10 @@ struct Api {
         change::opening,
         change::handover,
         change::barred,
+        change::closing,
+        change::hints,
+        turn::turn,
+        turn::part,
         change::earlier,
         change::inherited,
         estate::record,
@@ -167,6 +178,8 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         trials: trials::Trials::new(validator_set.thresholds().size()),
         predecessor: predecessor::Predecessor::new(validator_set, earlier, move || own.state()),
         validator,
+        peers: peers.apart(),
+        was_current: Default::default(),
         data: data.clone(),
         metrics,
         limits: Default::default(),
@@ -226,6 +239,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/chains/{name}/proof", get(chain_proof::chain_proof))
         .route("/v1/chains/{name}/arrived", get(arrived::arrived))
         .route("/v1/chains/{name}/voucher", get(chain_proof::voucher))
+        .route("/v1/locks", get(locks::locks))
         .route("/v1/mailboxes", get(mailboxes::mailboxes))
         .route("/v1/mailboxes/{root}", get(idle_mailboxes::idle_mailbox))
         .route("/v1/chains/{name}/untaken", get(untaken::untaken))
@@ -246,6 +260,10 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/change", get(change::change).post(change::send_change))
         .route("/v1/change/opening", get(change::opening))
         .route("/v1/change/barred", get(change::barred))
+        .route("/v1/change/closing", get(change::closing))
+        .route("/v1/change/hints", get(change::hints))
+        .route("/v1/turn", get(turn::turn))
+        .route("/v1/turn/parts/{digest}", get(turn::part))
         .route("/v1/change/earlier", get(change::earlier))
         .route("/v1/change/inherited", get(change::inherited))
         .route("/v1/change/estate/{key}", get(estate::record))

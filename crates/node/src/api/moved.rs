@@ -46,6 +46,7 @@ fn life(path: &str) -> Life {
     match Vec::from_iter(route.split('/'))[..] {
         ["blocks", _, "header"] | ["chains", _, "held"] | ["change" | "relay", ..] => Life::Lasting,
         ["status" | "genesis" | "validators" | "disputes" | "offences"] => Life::Lasting,
+        ["locks"] => Life::Lasting,
         ["events" | "checks" | "explorer"] | ["mailboxes", _] | ["doctor", ..] => Life::Lasting,
         ["blocks", _] => Life::Status,
         ["blocks", _, _] | ["blocks", _, "letters", _] | ["chains", _, "final", _] => Life::Found,
@@ -104,12 +105,12 @@ pub async fn guard(
     let is_sure = name.map_or(state.is_settled(), |name| state.knows_of(&name));
     drop(state);
     api.link()?;
-    if !is_sure && path == "/v1/chains" {
+    let query = request.uri().query().unwrap_or_default();
+    let has = |pair: &str| query.split('&').any(|it| it == pair);
+    if !is_sure && path == "/v1/chains" && !has("arrived=true") {
         return Err(away());
     }
-    let own = format!("epoch={}", validator_set.epoch());
-    let query = request.uri().query().unwrap_or_default();
-    let (is_meant, reach) = (query.split('&').any(|it| it == own), Reach::of(query));
+    let (is_meant, reach) = (has(&format!("epoch={}", validator_set.epoch())), Reach::of(query));
     let response = match life {
         _ if is_meant => REACH.scope(reach, next.run(request)).await,
         Life::Serving => next.run(request).await,

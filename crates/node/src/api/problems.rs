@@ -29,7 +29,7 @@ pub fn refusal(refusal: &Refusal) -> Problem {
         Refusal::Mail(_) => Code::WrongMail,
         Refusal::Early { .. } => Code::Busy,
         Refusal::KnownInvalid => Code::InvalidBlock,
-        Refusal::WindowFull { .. } | Refusal::Credit { .. } => Code::Busy,
+        Refusal::WindowFull { .. } | Refusal::Credit { .. } | Refusal::Shortage => Code::Busy,
     };
     timed(code, refusal, refusal.retry_after_ms())
 }

@@ -10,7 +10,7 @@ use axum::{
 use futures::{StreamExt, stream};
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Hint, Path, Query, Reads, event_stream, send},
+    server::{Binary, Hint, Path, Query, Reads, Subject, event_stream, send},
     wire::{ChainInfo, RelayEntry, ValidatorInfo},
 };
 use lattice_protocol::{BlockId, ChainName, Header, Proof, ValidatorIndex, Verdict, encode};
@@ -30,14 +30,29 @@ fn json(value: &impl Serialize) -> bytes::Bytes {
     serde_json::to_vec(value).expect("it is plain data").into()
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Tips {
+    /// The final tips need have only what the relay chain has ruled, so no quick proof is waited for.
+    // One chain whose proven block is disputed then holds nobody up. It is off because a tip can be older
+    // than a proof that the caller has. Turn it on to get only names, terms or backers. Nothing was
+    // measured. See `journal/decisions/reads/reads-miss-no-quick-proof.md`.
+    #[serde(default)]
+    ruled: bool,
+}
+
 /// Every chain.
-#[utoipa::path(get, path = "/v1/chains", params(Hint),
+#[utoipa::path(get, path = "/v1/chains", params(Hint, Tips,
+        ("arrived" = Option<bool>, Query, description = "Answer also while some chains are on their way from the last epoch, and leave those out. `/v1/change` names them")),
     responses((status = 200, description = "By name", body = Vec<ChainInfo>)))]
 pub async fn chains(
     State(api): State<Arc<Api>>,
-    Query(hint): Query<Hint>,
+    Query(Hint { hint }): Query<Hint>,
+    Query(Tips { ruled }): Query<Tips>,
 ) -> Result<Response, Problem> {
-    let (validator_set, state) = (api.validator.validator_set(), api.current_state(hint).await?);
+    let subject = if ruled { Subject::Terms } else { Subject::Chains };
+    let (validator_set, state) =
+        (api.validator.validator_set(), api.state_for(subject, hint).await?);
     let all: Vec<_> =
         state.chains().map(|chain| chain_info(validator_set, &state, chain)).collect();
     large(&api, json(&all))
@@ -239,7 +254,7 @@ async fn newest_height(api: &Api, wanted: u64) -> Result<u64, Problem> {
         let arrival = async { while is_behind() && heights.next().await.is_some() {} };
         let permit = api.limits.waits.take(1)?;
         tokio::select! {
-            vouched = permit.hold(api.refresh()) => { vouched??; }
+            vouched = permit.hold(api.until_current()) => { vouched??; }
             () = arrival => if is_behind() { return Err(problems::not_synced()) },
         }
     }

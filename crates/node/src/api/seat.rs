@@ -56,7 +56,7 @@ pub async fn watch(api: Weak<Api>) -> Option<()> {
         }
         if !was_empty {
             tracing::warn!(
-                "this key has a seat in the next epoch, and is absent there; run `lattice change join`"
+                "this key has a seat in the next epoch, and is absent there; use `lattice run`, or after a ceremony `lattice change join`"
             );
         }
     }

@@ -3,19 +3,21 @@
 //! The figure raises an alert, so it counts only waits that a single chain or a single liar
 //! cannot bring about. All times are relay time.
 
-use lattice_http::wire::{BlockStatus, Stage, rate_in_words};
+use lattice_http::wire::{BlockStatus, SHORTAGE_IN_WORDS, Stage, rate_in_words};
 use lattice_relay::State;
 use std::collections::BTreeMap;
 
 /// The workers serve chains with longer checks last, so such a chain can make itself wait.
 const SLOW_CHECK_MS: u32 = 500;
 
-/// Names the chain's rate, if that is what keeps the block off the relay chain.
+/// Names the chain's rate or a shortage, if that is what keeps the block off the relay chain.
 pub fn with_rate(state: &State, mut status: BlockStatus) -> BlockStatus {
-    if let Some(chain) = state.chain(&status.chain)
-        && status.stage < Stage::Included
-        && chain.is_held_by_rate(&status.header, state.time_ms())
-    {
+    let Some(chain) = state.chain(&status.chain).filter(|_| status.stage < Stage::Included) else {
+        return status;
+    };
+    if chain.awaits_turn(status.header.number) {
+        status.waiting_for = Some(SHORTAGE_IN_WORDS.into());
+    } else if chain.is_held_by_rate(&status.header, state.time_ms()) {
         status.waiting_for = Some(rate_in_words(chain.interval_ms, chain.burst));
     }
     status

@@ -1,12 +1,15 @@
 //! One founder at the folder: what it reads there, and what it notes down and posts.
 
 use super::{
-    ChoiceId, Error, Folder, Founder, Letter, Outcome, Plan, Round, Tally, Vote,
+    Body, ChoiceId, Error, Folder, Founder, Letter, Outcome, Plan, Round, Tally, Vote,
     agreement::{Agreement, Findings, Timer},
     choice,
 };
 use lattice_protocol::{Digest, Seed, ValidatorIndex, ValidatorKeys};
 use std::{io, path::Path, time::Duration};
+
+/// A latecomer's dealing waits so long for its acks, unless it is the last.
+const LONGEST_ACK_PAUSE: Duration = Duration::from_secs(60);
 
 pub(super) struct Attendee<'a> {
     plan: &'a Plan,
@@ -20,6 +23,7 @@ pub(super) struct Attendee<'a> {
     /// What it would offer as a leader. Until it has that, it expects nothing of other leaders.
     own_choice: Option<Vec<u8>>,
     timer: Timer,
+    next_acks: Duration,
     /// The last choice that it checked, and what that gives if it is sound.
     checked: Option<(ChoiceId, Option<Outcome>)>,
 }
@@ -43,6 +47,7 @@ impl<'a> Attendee<'a> {
             agreement: Agreement::new(plan, me),
             own_choice: None,
             timer: Timer::default(),
+            next_acks: Duration::ZERO,
             checked: None,
         };
         for (name, chunk) in this.notebook.named(choice::CHUNK)? {
@@ -69,7 +74,12 @@ impl<'a> Attendee<'a> {
             self.tally.hear(&letter);
             self.agreement.hear(&letter);
         }
-        for letter in self.founder.speak(impatient) {
+        // No log can be written before a quorum has come, so no ack is of use until then.
+        let is_due = self.founder.has_heard_a_quorum() && now >= self.next_acks;
+        for letter in self.founder.speak_in_batches(impatient, is_due) {
+            if matches!(letter.body, Body::Acks(_)) {
+                self.next_acks = now + (now / 4).min(LONGEST_ACK_PAUSE);
+            }
             self.say(&letter)?;
         }
         loop {

@@ -160,3 +160,22 @@ fn a_letter_arrives_under_whatever_other_names_a_stranger_gives_it() {
     assert_eq!(room.folder().new_letters(&room.plan).unwrap(), [letter]);
     assert_eq!(room.folder().named("letter-").unwrap().count(), 1, "it is read for each name");
 }
+
+/// Bug 2801. An ack for each arrival would make 300 files.
+#[test]
+fn founders_who_come_one_by_one_write_few_acks_and_reveal_no_share() {
+    let (plan, seeds) = agreement_tests::plan(24);
+    let room = Room { dir: TempDir::new().unwrap(), plan, seeds };
+    let (mut folder, mut present) = (room.folder(), Vec::new());
+    for second in 0..26 {
+        present.extend((second < 24).then(|| room.attendee(second)));
+        for (came, attendee) in present.iter_mut().enumerate() {
+            attendee.step(Duration::from_secs((second - came) as u64), false).unwrap();
+        }
+    }
+    let letters = folder.new_letters(&room.plan).unwrap();
+    let acks = letters.iter().filter(|it| matches!(it.body, Body::Acks(_))).count();
+    assert!(acks <= 24 * 5, "{acks}");
+    room.finish(present, 1);
+    assert!(observe(&room.plan, &room.shared()).unwrap().revealed.is_empty());
+}

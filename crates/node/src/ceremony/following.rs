@@ -95,9 +95,10 @@ impl Following {
 
     /// `cards` are the next epoch's validators. `replaced` gives the index that a new key takes over,
     /// with any punishment. The `pardoned` are rid of theirs. The `earlier` epochs still hold their ports.
+    /// Without them, services share their ports among the epochs.
     pub fn new(
         old: &ValidatorSet,
-        earlier: &[Arc<ValidatorSet>],
+        earlier: Option<&[Arc<ValidatorSet>]>,
         cards: &[Card],
         replaced: &BTreeMap<PublicKey, ValidatorIndex>,
         pardoned: &[ValidatorIndex],
@@ -112,12 +113,16 @@ impl Following {
             let heirs = formers.iter().filter(|it| **it == Some(*index)).count();
             ensure!(heirs == 1, "{heirs} cards stand for validator {index}, and one must");
         }
-        let running = earlier.iter().map(|it| it.genesis()).chain([old.genesis()]);
+        let running = earlier.into_iter().flatten().map(|it| it.genesis()).chain([old.genesis()]);
         let members = running.flat_map(|genesis| &genesis.validators);
         let mut taken =
             BTreeSet::from_iter(members.flat_map(|it| [claim(&it.address), claim(&it.api)]));
         let mut places = Vec::new();
         for (card, former) in cards.iter().zip(&formers) {
+            if earlier.is_none() {
+                places.push((card.address.clone(), card.api.clone()));
+                continue;
+            }
             let member = former.and_then(|index| old.member(index));
             let mut next = |place: &String, in_use| {
                 next_places(place, in_use).find(|next| taken.insert(claim(next))).with_context(|| {
@@ -165,6 +170,7 @@ impl Following {
             predecessor_apis,
             revival: None,
             forebear: None,
+            shares: None,
             seats,
             opening,
             records,
@@ -196,7 +202,7 @@ fn behind_a_proxy_three_epochs_in_a_row_have_ports_of_their_own() {
     let founded =
         lattice_protocol::deal(&mut rand::rng(), 4, Default::default(), Vec::new(), place);
     let old = ValidatorSet::new(founded.genesis).unwrap();
-    let second = Following::new(&old, &[], &[], &BTreeMap::new(), &[]).unwrap();
+    let second = Following::new(&old, Some(&[]), &[], &BTreeMap::new(), &[]).unwrap();
     let port = |epoch| Following { epoch, ..second.clone() }.default_api().port();
     assert_eq!([1, 2, 3, 4].map(port), [Config::default_api().port(), 7580, 7680, 7480]);
 }

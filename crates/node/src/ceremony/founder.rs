@@ -32,6 +32,8 @@ pub struct Founder<'a> {
     acked_by: Signers,
     player: Player<MinSig, PrivateKey>,
     acks: Vec<(ValidatorIndex, Vec<u8>)>,
+    /// Whose dealings it has heard, sound or not.
+    dealers: Signers,
 }
 
 impl<'a> Founder<'a> {
@@ -60,6 +62,7 @@ impl<'a> Founder<'a> {
             acked_by: Signers::default(),
             player: Player::new(plan.round(), key.parsed()).map_err(|_| Error::NotInPlan)?,
             acks: Vec::new(),
+            dealers: Signers::default(),
         })
     }
 
@@ -69,6 +72,7 @@ impl<'a> Founder<'a> {
         match &letter.body {
             Body::Dealing { commitment, possession, shares } => {
                 self.dealing.take_if(|_| own);
+                self.dealers.insert(letter.author);
                 // A log needs a quorum's acks on its commitment, so some honest founder checks
                 // this.
                 return possession::holds(self.plan, letter.author, commitment, possession)
@@ -87,11 +91,17 @@ impl<'a> Founder<'a> {
 
     /// What it has to say now.
     pub fn speak(&mut self, impatient: bool) -> Vec<Letter> {
+        self.speak_in_batches(impatient, true)
+    }
+
+    /// The same, but it holds acks back unless a batch `is_due`, or everybody has dealt. Each letter is a
+    /// file that all read.
+    pub(super) fn speak_in_batches(&mut self, impatient: bool, is_due: bool) -> Vec<Letter> {
+        let (thresholds, dealers) = (self.plan.thresholds(), self.dealers.len());
         let mut bodies = Vec::from_iter(self.dealing.take());
-        if !self.acks.is_empty() {
+        if !self.acks.is_empty() && (is_due || dealers == thresholds.size()) {
             bodies.push(Body::Acks(mem::take(&mut self.acks)));
         }
-        let thresholds = self.plan.thresholds();
         let enough = if impatient { thresholds.quorum() } else { thresholds.size() };
         if let Some(dealer) = self.dealer.take_if(|_| self.acked_by.len() >= enough) {
             bodies.push(Body::Log(dealer.finalize::<N3f1>().encode().into()));
@@ -110,8 +120,13 @@ impl<'a> Founder<'a> {
         (keys.beacon_key() == Some(listed)).then_some(keys).ok_or(Error::LostDealing)
     }
 
+    pub(super) fn has_heard_a_quorum(&self) -> bool {
+        self.dealers.len() >= self.plan.thresholds().quorum()
+    }
+
     pub(super) fn progress(&self) -> String {
-        format!("{} of {} hold our shares", self.acked_by.len(), self.plan.thresholds().size())
+        let (come, size) = (self.dealers.len(), self.plan.thresholds().size());
+        format!("{come} of {size} have come, {} hold our shares", self.acked_by.len())
     }
 
     /// A false share gets no ack, so its dealer must publish the true one or be left out.

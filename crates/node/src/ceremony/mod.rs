@@ -52,6 +52,8 @@ use std::{
 use votes::Votes;
 
 const POLL: Duration = Duration::from_millis(100);
+/// A look lists the whole folder, which has some files for each founder, and all look at one server.
+const POLL_FOR_EACH: Duration = Duration::from_millis(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -107,7 +109,7 @@ pub fn attend(
             tracing::info!("{progress}");
             reported = progress;
         }
-        thread::sleep(POLL);
+        thread::sleep(POLL.max(POLL_FOR_EACH * plan.size().get()));
     }
 }
 

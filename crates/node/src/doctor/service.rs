@@ -32,7 +32,7 @@ pub fn examine(metrics: &Metrics) -> Vec<Finding> {
     }
     if is_empty > 0.0 {
         let found = "its epoch has closed, and its seat in the next one is empty".into();
-        let advice = "run `lattice change join`, and keep this validator running too";
+        let advice = "use `lattice run`; after a ceremony, also `lattice change join`";
         findings.push(Finding::new("epoch", Grade::Fail, found, advice));
     }
     findings

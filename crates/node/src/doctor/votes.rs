@@ -118,6 +118,10 @@ fn duties(status: &NodeStatus, own: &ValidatorStatus) -> Finding {
         (Grade::Fail, format!("{alarms} of its verdicts were refuted"), "see docs/operating.md")
     } else if status.disabled.contains(&own.index) {
         (Grade::Fail, "it is disabled, for losing a dispute".into(), "see /v1/offences")
+    } else if own.inventories_in_doubt > 0 {
+        let found =
+            format!("{counts}, of which {} may never have been saved", own.inventories_in_doubt);
+        (Grade::of(true, false), found, "bring silent validators back before you replace a disk")
     } else {
         (Grade::of(*chunks_missing > 0, false), counts, "it restores them by itself")
     };

@@ -16,6 +16,8 @@ struct Network {
     is_early: fn(ValidatorIndex) -> bool,
     /// How much later than the collector it hears the beacon.
     lag_ms: fn(ValidatorIndex) -> u64,
+    /// When the collector's team joins. The teams before it have called nobody.
+    joins_ms: u64,
     /// What the collector is told of the block.
     describe: fn(Collector) -> Collector,
 }
@@ -23,6 +25,7 @@ struct Network {
 #[derive(Debug)]
 struct Outcome {
     longest_ms: u64,
+    mean_ms: u64,
     mean_checks: usize,
 }
 
@@ -39,6 +42,7 @@ impl Network {
             check_ms: |_| Some(300),
             is_early: |_| false,
             lag_ms: |_| 0,
+            joins_ms: 0,
             describe: |collector| collector,
         }
     }
@@ -52,6 +56,7 @@ impl Network {
         let blocks: Vec<_> = (0..BLOCKS).map(|block| self.play_block(&needs, block)).collect();
         Outcome {
             longest_ms: blocks.iter().map(|block| block.0).max().unwrap(),
+            mean_ms: blocks.iter().map(|block| block.0).sum::<u64>() / BLOCKS,
             mean_checks: blocks.iter().map(|block| block.1).sum::<usize>() / blocks.len(),
         }
     }
@@ -86,7 +91,9 @@ impl Network {
                 assert_eq!(signers.len(), needs.at(level));
                 return (now_ms, checks);
             }
-            started.extend(collector.poll(&self.config, needs, now_ms).0);
+            if now_ms > self.joins_ms {
+                started.extend(collector.poll(&self.config, needs, now_ms).0);
+            }
             for validator in started {
                 let done_ms = (self.check_ms)(validator).map(|ms| now_ms + 2 * HOP_MS + ms);
                 checks += usize::from(done_ms.is_some());
@@ -142,6 +149,22 @@ fn a_third_of_no_shows_are_replaced_in_a_few_rounds() {
 }
 
 /// If all 199 were called, under a quarter would approve, and the network would look slow.
+#[test]
+fn a_later_team_takes_no_wasted_time_for_a_slow_network_and_still_spares_one() {
+    let play = |network: fn() -> Network| {
+        [usize::MAX, Config::default().timed_calls_least].map(|timed_calls_least| {
+            let config = Config { timed_calls_least, ..Config::default() };
+            let describe = |it: Collector| it.with_check_ms(1100);
+            Network { config, describe, joins_ms: 4000, ..network() }.play()
+        })
+    };
+    let [untimed, timed] = play(Network::with_no_shows);
+    assert!(timed.mean_ms + 300 < untimed.mean_ms, "{timed:?}, and {untimed:?}");
+    let slow = || Network { check_ms: |v| Some(3000 + 10 * u64::from(v)), ..Network::healthy() };
+    let [untimed, timed] = play(slow);
+    assert!(timed.mean_checks <= untimed.mean_checks, "{timed:?}, and {untimed:?}");
+}
+
 #[test]
 fn no_shows_gain_no_time_by_showing_tickets_above_the_ceiling() {
     let outcome = Network { is_early: is_liar, ..Network::with_no_shows() }.play();
@@ -334,6 +357,22 @@ fn a_long_run_does_not_wait_for_the_slowest_tenth_unless_the_collector_is_overlo
         collector.certificate(&needs).is_some()
     };
     assert_eq!([(1000, false), (100, false), (1000, true)].map(is_certified), [true, false, false]);
+}
+
+/// One machine in twenty takes a second longer, as on rented ones.
+#[test]
+fn a_large_bundle_seldom_waits_for_a_slow_machine() {
+    let [with, without] = [Config::default().slow_fetchers_percent, 0].map(|percent| {
+        Network {
+            config: Config { slow_fetchers_percent: percent, ..Config::default() },
+            check_ms: |v| Some(if v % 20 == 0 { 2000 } else { 1000 }),
+            describe: |it| it.with_check_ms(1124).with_run_ms(100),
+            ..Network::healthy()
+        }
+        .play()
+    });
+    assert!(with.mean_ms + 100 < without.mean_ms, "{with:?} {without:?}");
+    assert!(with.mean_checks <= without.mean_checks + 3, "{with:?} {without:?}");
 }
 
 /// Checks take 1.4 s in the median, and a sixth of them over 1.8 times that.

@@ -39,6 +39,8 @@ pub(crate) struct Arrival {
     waits_since_ms: Option<u64>,
     is_taken_at_a_glance: bool,
     queued: Option<Queued>,
+    /// The batch with the proof that it has lost since it was queued.
+    loss: Option<Written>,
 }
 
 /// A post that is in the queue, and has not had its reply.
@@ -74,7 +76,8 @@ type Reply = Result<Receipt, Problem>;
 
 impl Arrival {
     pub fn new(ticket: Ticket, post: Post, at: Moment) -> Self {
-        Self { ticket, post, at, waits_since_ms: None, is_taken_at_a_glance: false, queued: None }
+        let (waits_since_ms, queued, loss) = Default::default();
+        Self { ticket, post, at, waits_since_ms, is_taken_at_a_glance: false, queued, loss }
     }
 
     /// It must go by all that was final then.
@@ -181,7 +184,9 @@ impl Producer {
                 let patience_ms = if is_moving { PATIENCE_MS } else { GLANCE_MS };
                 Err(self.is_due(arrival.at.ms() + patience_ms).then_some(why)?)
             }
-            Err(Halt::Doubts(why)) if self.has_long_lacked_lists() => Err(arrival.in_doubt(why)),
+            Err(Halt::Doubts(why)) if self.has_long_lacked_lists() => {
+                Err(self.is_due(arrival.at.ms() + GLANCE_MS).then(|| arrival.in_doubt(why))?)
+            }
             Err(Halt::Doubts(why)) => Err(self.wait(arrival, why)?),
             Err(Halt::Waits(what)) if is_sure => {
                 let why = Code::Unavailable.because(format!("the gateway waits for {what}"));

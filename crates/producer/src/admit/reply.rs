@@ -52,18 +52,22 @@ impl Producer {
     pub(super) fn reply_to_queued(&mut self, arrival: &mut Arrival) -> Option<Reply> {
         let Queued { post, written } = arrival.queued?;
         let entry = self.queue.get(post).expect("nothing is forgotten while posts wait");
-        if let Some(end) = entry.end {
+        let (newest, parent) = (entry.newest().written, entry.newest().signed.header.parent);
+        // Without that proof, a restart would offer the block of a post that was refused.
+        if matches!(entry.end, Some(End::Lost(_)))
+            && self.log.durable(*arrival.loss.get_or_insert(self.log.newest())).is_none()
+        {
+            return self.doubt_if_unwritten(arrival, parent);
+        } else if let Some(end) = entry.end {
             return Some(self.reply_by_end(end, &arrival.post));
         }
-        let (newest, parent) = (entry.newest().written, entry.newest().signed.header.parent);
         let written = match written.map(Ok).or_else(|| self.keep_bundle(arrival, post))? {
             Ok(written) => written,
             Err(why) => return Some(Err(in_doubt(why, parent))),
         };
         arrival.queued = Some(Queued { post, written: Some(written) });
         let Some(durable) = self.log.durable(written.max(newest)) else {
-            let has_failed = self.log.is_failing() && self.is_due(arrival.at.ms() + RETRY_MS);
-            return has_failed.then(|| Err(in_doubt(&disk_fails().detail, parent)));
+            return self.doubt_if_unwritten(arrival, parent);
         };
         let is_current = self.has_looked_for(arrival);
         let is_decided = self.final_number() >= post.number;
@@ -87,6 +91,11 @@ impl Producer {
         let receipt = self.receipt(post, durable);
         let receipt = if is_current { receipt } else { receipt.map(Receipt::at_least) };
         self.agrees(standing.block, &arrival.post).map(|()| receipt).transpose()
+    }
+
+    fn doubt_if_unwritten(&mut self, arrival: &Arrival, parent: BlockId) -> Option<Reply> {
+        let has_failed = self.log.is_failing() && self.is_due(arrival.at.ms() + RETRY_MS);
+        has_failed.then(|| Err(in_doubt(&disk_fails().detail, parent)))
     }
 
     /// A repeat's 200 says as much as the first, and its team may be about to throw the bundle away. So

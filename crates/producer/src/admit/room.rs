@@ -17,6 +17,8 @@ pub(crate) struct Spent {
     counted: u64,
     /// When the newest was counted, and `until_ms` with all the debt that it may have left.
     unweighed: Option<(u64, u64)>,
+    /// The relay height at which a start has found all that is counted final, until that is weighed.
+    found_at: Option<u64>,
 }
 
 fn burst_ms(chain: &ChainInfo) -> u64 {
@@ -46,20 +48,27 @@ impl Producer {
             self.spent.until_ms = most_ms;
         } else {
             // A debt that was only guessed would keep posts out after each start.
-            let (unweighed, counted) =
-                ((most_ms > whole_ms).then_some((now_ms, most_ms)), chain.included.number);
-            self.spent = Spent { until_ms: until_ms.min(whole_ms), counted, unweighed };
+            let is_found = self.spent.until_ms == 0 && chain.included == chain.finalized;
+            self.spent = Spent {
+                until_ms: until_ms.min(whole_ms),
+                counted: chain.included.number,
+                unweighed: (most_ms > whole_ms || is_found && self.is_gateway)
+                    .then_some((now_ms, most_ms)),
+                found_at: (is_found && self.is_gateway).then_some(proven.height),
+            };
         }
         self.weigh_tip(proven);
     }
 
-    /// Charges the newest included block's debt, less the time for which it has been final at least.
+    /// Charges the newest included block's debt, less the time for which it has been final at least. What a
+    /// start has found has had that time to be paid for too.
     fn weigh_tip(&mut self, Proven { chain, height, validator_set }: &Proven) {
         let tip = chain.included;
         let Some((at_ms, most_ms)) = self.spent.unweighed.filter(|it| it.1 > self.now.ms()) else {
             return;
         };
-        let Some(header) = self.view.header(tip.id) else {
+        let has_its_age = self.spent.found_at.is_none() || self.view.is_answered(tip.number);
+        let Some(header) = self.view.header(tip.id).filter(|_| has_its_age) else {
             self.asks.want(if tip == chain.finalized {
                 Ask::Final(tip.number)
             } else {
@@ -69,11 +78,15 @@ impl Producer {
         };
         let proof = self.final_proof(tip.number).filter(|it| it.genesis == validator_set.hash());
         let ruled = proof.and_then(|it| it.finality_certificate.headers.first());
-        let heights = ruled.map_or(0, |it| height.saturating_sub(it.height));
+        let found_at = self.spent.found_at;
+        let heights = ruled.map_or(0, |it| found_at.unwrap_or(*height).saturating_sub(it.height));
         let age_ms = heights.saturating_mul(validator_set.params().block_time_ms.into());
-        let debt_ms = debt_ms(chain, weight_ms(chain, header)).saturating_sub(age_ms);
-        let until_ms = most_ms.min(at_ms + burst_ms(chain) + debt_ms);
-        (self.spent.until_ms, self.spent.unweighed) = (self.spent.until_ms.max(until_ms), None);
+        let until_ms = at_ms + burst_ms(chain) + debt_ms(chain, weight_ms(chain, header));
+        self.spent.until_ms = match found_at {
+            Some(_) => most_ms.min(until_ms).saturating_sub(age_ms).max(at_ms),
+            None => most_ms.min(until_ms.saturating_sub(age_ms)).max(self.spent.until_ms),
+        };
+        self.spent.unweighed = None;
     }
 
     /// The rate may take half of a block's minute, since liars can take the other half. A chain with a

@@ -26,8 +26,6 @@ pub struct Backlog {
     spent_ms: u64,
     /// How often in a row the whole group was slow too.
     slow_tries: u8,
-    /// It or an ancestor should be final by now, and is not.
-    pub(super) is_slow: bool,
 }
 
 impl Backlog {
@@ -57,7 +55,7 @@ impl Turn {
         }
     }
 
-    /// A wait for room is no part of a turn.
+    /// A wait for a grant is no part of a turn.
     pub fn begin_anew(&mut self) {
         self.began = None;
     }
@@ -86,7 +84,7 @@ impl Turn {
         let head_start_ms = asked_ms.saturating_sub(began_ms).min(config.longest_pause_ms / 2);
         let was_slow = may_congest && now_ms + head_start_ms > asked_ms + config.longest_pause_ms;
         let slow_tries = if was_slow { before.slow_tries.saturating_add(1) } else { 0 };
-        let after = Backlog { spent_ms, slow_tries, ..before };
+        let after = Backlog { spent_ms, slow_tries };
         if after.is_congested() { Backlog { spent_ms: 0, ..after } } else { after }
     }
 }

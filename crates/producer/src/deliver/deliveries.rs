@@ -1,10 +1,10 @@
 //! Gives each block of the path a delivery, from its sync until its number is final.
 
 use super::{
-    Call, Links, Outcome, Request,
-    delivery::{Delivery, HandIn},
+    Call, Links, Order, Outcome, Request,
+    delivery::Delivery,
     group::Group,
-    machine::{Backlog, State, Step, View},
+    machine::{Backlog, State, View},
 };
 use crate::{
     Action, Producer,
@@ -65,15 +65,31 @@ impl Producer {
         let own =
             all.get_mut(&call.number).filter(|it| (*epoch, it.block) == (call.epoch, call.block));
         let Some(delivery) = own else { return false };
-        let bytes = delivery.header.body.bundle_bytes as usize * links.bundle_scale;
-        let is_news =
-            delivery.note((call.to, outcome), (group, &self.config, bytes), self.now.ms());
-        if delivery.candidate.is_some() {
-            let extras = delivery.open.extract_if(.., |_, it| it.is_extra);
-            let withdraw = |(to, _)| Action::Call(Call { to, ..call }, Request::Withdraw);
-            self.actions.extend(extras.map(withdraw));
+        if let Outcome::Saved(candidate) = &outcome {
+            candidate.backings.iter().for_each(|it| group.forgive(it.body.validator));
+            let bytes = delivery.header.body.bundle_bytes as usize * links.bundle_scale;
+            let took = delivery.saving_time(self.now.ms());
+            took.into_iter().for_each(|took| group.savings.note(candidate, bytes, took));
         }
-        is_news
+        let orders = delivery.note(call.to, outcome, self.now.ms());
+        orders.map(|orders| self.obey((call.number, call.block), orders)).is_some()
+    }
+
+    fn obey(&mut self, (number, block): (u64, BlockId), orders: Vec<Order>) {
+        let Deliveries { epoch, group, .. } = &mut self.deliveries;
+        for order in orders {
+            match order {
+                Order::Call(to, request) => {
+                    let call = Call { epoch: *epoch, number, block, to };
+                    self.actions.push_back(Action::Call(call, request));
+                }
+                Order::Avoid(backer) => group.avoid(backer, &self.config, self.now.ms()),
+                Order::Inquire => {
+                    group.old_ms = self.now.ms();
+                    self.asks.want(Ask::Group(*epoch));
+                }
+            }
+        }
     }
 
     pub(crate) fn deliver(&mut self, proven: &Proven) {
@@ -83,11 +99,11 @@ impl Producer {
         if self.is_due(self.deliveries.group.old_ms) {
             self.asks.want(Ask::Group(proven.epoch()));
         }
-        let (now_ms, included) = (self.now.ms(), self.view.included_tip(proven).number);
+        let included = self.view.included_tip(proven).number;
         let mut backlog = Backlog::default();
         for (_, delivery) in self.deliveries.all.range_mut(..=included) {
             // If it is ever delivered again, a dispute or a lapse has taken it off the relay chain.
-            (backlog, delivery.is_accused) = (delivery.rest(backlog, now_ms), true);
+            (backlog, delivery.is_accused) = (delivery.rest(), true);
         }
         let mut parent = Some((State::Included, backlog));
         let within = self.path.offered().take_while(|(post, _)| post.number <= last);
@@ -99,7 +115,7 @@ impl Producer {
                 }
                 _ => {
                     let held = self.deliveries.all.get_mut(&post.number);
-                    held.into_iter().for_each(|it| _ = it.rest(backlog, now_ms));
+                    held.into_iter().for_each(|it| _ = it.rest());
                     None
                 }
             };
@@ -182,7 +198,8 @@ impl Producer {
             }
         };
         let is_due = delivery.machine.wake_ms() <= now_ms - delivery.began_ms;
-        if delivery.stepped.replace(parent) != Some(parent) || is_due {
+        let told = (parent, proven.chain.awaits_turn(post.number));
+        if delivery.stepped.replace(told) != Some(told) || is_due {
             self.step(proven, &mut delivery, bundle, parent);
         }
         let own = (delivery.machine.state(), delivery.machine.backlog());
@@ -199,7 +216,7 @@ impl Producer {
         parent: (State, Backlog),
     ) {
         let (config, now_ms, number) = (&self.config, self.now.ms(), delivery.header.body.number);
-        let Deliveries { epoch, group, links, .. } = &mut self.deliveries;
+        let Deliveries { group, links, .. } = &self.deliveries;
         let (thresholds, interval_ms) =
             (proven.validator_set.thresholds(), proven.chain.interval_ms);
         let bytes = bundle.bytes().len() * links.bundle_scale;
@@ -217,36 +234,10 @@ impl Producer {
             saving_ms: group.savings.time(bytes, first).as_millis() as u64,
             upload_ms: group.savings.upload_ms(config, bytes, interval_ms),
             leads: config.leads(number, interval_ms),
+            awaits_turn: proven.chain.awaits_turn(number),
             is_small: config.is_small(bytes),
         };
-        let Delivery { header, block, machine, open, candidate, .. } = delivery;
-        let mut call = |to, request| {
-            let call = Call { epoch: *epoch, number, block: *block, to };
-            self.actions.push_back(Action::Call(call, request));
-        };
-        for step in machine.step(view, now_ms - delivery.began_ms, &mut self.rng) {
-            match step {
-                Step::HandIn { to, team } => to.into_iter().for_each(|to| {
-                    let is_extra = team.len() > view.backers && candidate.is_none();
-                    open.insert(to, HandIn { is_extra, is_heard: false });
-                    let (header, bundle, team) =
-                        (header.clone(), bundle.bytes().clone(), team.clone());
-                    call(to, Request::HandIn { header, bundle, team });
-                }),
-                Step::AskForRoom(to) => {
-                    to.into_iter().for_each(|to| call(to, Request::Room(header.clone())))
-                }
-                Step::Offer(to) => {
-                    for (to, candidate) in to.into_iter().zip(candidate.iter().cycle()) {
-                        call(to, Request::Offer(candidate.clone()));
-                    }
-                }
-                Step::Avoid(backer) => group.avoid(backer, config, now_ms),
-                Step::Inquire => {
-                    (delivery.inquires, group.old_ms) = (true, now_ms);
-                    self.asks.want(Ask::Group(*epoch));
-                }
-            }
-        }
+        let orders = delivery.step(view, bundle.bytes(), now_ms, &mut self.rng);
+        self.obey((number, delivery.block), orders);
     }
 }

@@ -1,12 +1,14 @@
-//! One block's dealings with backers: its [`Machine`], and what they have answered.
+//! One block's dealings with backers: its [`Machine`], and what they have answered. The core has one for each
+//! block of its path, and the library one for each block that it is given.
 
 use super::{
     Config,
-    group::Group,
-    machine::{Backlog, Event, Machine, State},
+    machine::{Backlog, Event, Machine, State, Step, View},
 };
+use bytes::Bytes;
 use lattice_http::{Code, Problem};
 use lattice_protocol::{BlockId, Candidate, QuickProof, SignedHeader, ValidatorIndex};
+use rand::Rng;
 use std::{collections::BTreeMap, time::Duration};
 
 /// A busy neighbour can spoil one run, so a backer must find a block too slow this often.
@@ -33,11 +35,9 @@ pub struct Call {
 pub enum Request {
     /// It ends in [`Outcome::Saved`], [`Outcome::Failed`] or [`Outcome::Withdrawn`], within
     /// [`Config::transfer_time`]. `team` is everyone at work.
-    HandIn { header: SignedHeader, bundle: bytes::Bytes, team: Vec<ValidatorIndex> },
+    HandIn { header: SignedHeader, bundle: Bytes, team: Vec<ValidatorIndex> },
     /// Break the hand-in off, if it is still open.
     Withdraw,
-    /// Show the header, but not the bundle. It ends in [`Outcome::Room`].
-    Room(SignedHeader),
     /// Have it see the certificate onto the relay chain. Only a refusal needs [an outcome](Outcome::Spurned).
     Offer(Candidate),
     /// Wait there for the quick proof, while the block is open. Only a proof needs [an outcome](Outcome::Proven).
@@ -57,11 +57,20 @@ pub enum Outcome {
     /// There is no problem if the backer gave no answer, or a false one.
     Failed(Option<Problem>),
     Withdrawn,
-    /// Its refusal, if it gave one.
-    Room(Option<Problem>),
     Spurned(Code),
     /// The edge has verified it, for the epoch of its call.
     Proven(QuickProof),
+}
+
+/// What a [`Delivery`] has its owner do.
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "it is passed on at once")]
+pub enum Order {
+    Call(ValidatorIndex, Request),
+    /// The chain's next blocks should try others first.
+    Avoid(ValidatorIndex),
+    /// As [`Step::Inquire`].
+    Inquire,
 }
 
 pub(super) struct HandIn {
@@ -70,13 +79,13 @@ pub(super) struct HandIn {
     pub is_heard: bool,
 }
 
-pub(crate) struct Delivery {
+pub struct Delivery {
     pub(super) header: SignedHeader,
     pub(super) block: BlockId,
     pub(super) began_ms: u64,
     pub(super) machine: Machine,
-    /// What its parent last told the machine, unless there has been news since.
-    pub(super) stepped: Option<(State, Backlog)>,
+    /// What the machine was last told of its parent and its grant, unless there has been news since.
+    pub(super) stepped: Option<((State, Backlog), bool)>,
     pub(super) open: BTreeMap<ValidatorIndex, HandIn>,
     pub(super) candidate: Option<Candidate>,
     /// Those who may have backed it, and whether each has been asked for the quick proof.
@@ -113,9 +122,57 @@ impl Delivery {
         }
     }
 
+    pub fn machine(&self) -> &Machine {
+        &self.machine
+    }
+
+    /// Whether any backer has given a certificate.
+    pub fn is_saved(&self) -> bool {
+        self.candidate.is_some()
+    }
+
+    /// How long a certificate that came now would have taken, if it were the first.
+    pub(super) fn saving_time(&self, now_ms: u64) -> Option<Duration> {
+        let accepted_ms = self.machine.accepted_ms().filter(|_| !self.is_saved())?;
+        Some(Duration::from_millis(now_ms - self.began_ms - accepted_ms))
+    }
+
+    /// What to do now.
+    pub fn step(
+        &mut self,
+        view: View,
+        bundle: &Bytes,
+        now_ms: u64,
+        rng: &mut impl Rng,
+    ) -> Vec<Order> {
+        let mut orders = Vec::new();
+        for step in self.machine.step(view, now_ms - self.began_ms, rng) {
+            match step {
+                Step::HandIn { to, team } => to.into_iter().for_each(|to| {
+                    let is_extra = team.len() > view.backers && self.candidate.is_none();
+                    self.open.insert(to, HandIn { is_extra, is_heard: false });
+                    let (header, bundle, team) =
+                        (self.header.clone(), bundle.clone(), team.clone());
+                    orders.push(Order::Call(to, Request::HandIn { header, bundle, team }));
+                }),
+                Step::Offer(to) => {
+                    for (to, candidate) in to.into_iter().zip(self.candidate.iter().cycle()) {
+                        orders.push(Order::Call(to, Request::Offer(candidate.clone())));
+                    }
+                }
+                Step::Avoid(backer) => orders.push(Order::Avoid(backer)),
+                Step::Inquire => {
+                    self.inquires = true;
+                    orders.push(Order::Inquire);
+                }
+            }
+        }
+        orders
+    }
+
     /// For a pass in which it takes no step. Gives what its child must be told.
-    pub(super) fn rest(&mut self, parent: Backlog, now_ms: u64) -> Backlog {
-        self.machine.rest(parent, now_ms - self.began_ms);
+    pub(super) fn rest(&mut self) -> Backlog {
+        self.machine.rest();
         self.stepped = None;
         self.machine.backlog()
     }
@@ -127,7 +184,7 @@ impl Delivery {
     }
 
     /// Those who are now to be asked for the quick proof. Any two of them may be the pair that is included.
-    pub(super) fn unasked_backers(&mut self) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn unasked_backers(&mut self) -> impl Iterator<Item = ValidatorIndex> {
         let unasked = self.backers.iter_mut().filter(|(_, is_asked)| !**is_asked);
         unasked.map(|(backer, is_asked)| {
             *is_asked = true;
@@ -135,20 +192,20 @@ impl Delivery {
         })
     }
 
-    /// Returns whether it is news. A further heartbeat only puts a time limit off.
-    pub(super) fn note(
+    /// Gives what follows at once, or `None` if it is no news. A further heartbeat only puts a time limit off.
+    pub fn note(
         &mut self,
-        (backer, outcome): (ValidatorIndex, Outcome),
-        (group, config, bundle_bytes): (&mut Group, &Config, usize),
+        backer: ValidatorIndex,
+        outcome: Outcome,
         now_ms: u64,
-    ) -> bool {
-        let age_ms = now_ms - self.began_ms;
+    ) -> Option<Vec<Order>> {
+        let (age_ms, mut orders) = (now_ms - self.began_ms, Vec::new());
         let event = match outcome {
             Outcome::Heard => {
                 let open = self.open.get_mut(&backer);
                 if open.is_none_or(|it| std::mem::replace(&mut it.is_heard, true)) {
                     self.machine.note(Event::Heard(backer), age_ms);
-                    return false;
+                    return None;
                 }
                 self.backers.entry(backer).or_default();
                 Event::Heard(backer)
@@ -156,12 +213,7 @@ impl Delivery {
             Outcome::Alone => Event::Alone(backer),
             Outcome::Saved(candidate) => {
                 for backing in &candidate.backings {
-                    group.forgive(backing.body.validator);
                     self.backers.entry(backing.body.validator).or_default();
-                }
-                if let (None, Some(accepted_ms)) = (&self.candidate, self.machine.accepted_ms()) {
-                    let took = Duration::from_millis(age_ms - accepted_ms);
-                    group.savings.note(&candidate, bundle_bytes, took);
                 }
                 self.candidate = Some(candidate);
                 Event::Saved(backer)
@@ -170,7 +222,7 @@ impl Delivery {
                 let code = why.as_ref().map(|it| it.code);
                 let accuses = matches!(code, Some(Code::InvalidBlock | Code::WrongBundle));
                 if accuses || code.is_none() {
-                    group.avoid(backer, config, now_ms);
+                    orders.push(Order::Avoid(backer));
                 }
                 self.is_accused |= accuses || code == Some(Code::Stale);
                 self.is_refused |= code.is_some_and(|it| BY_TERMS.contains(&it));
@@ -180,21 +232,19 @@ impl Delivery {
                 Event::Failed { backer, code, retry_after_ms }
             }
             Outcome::Withdrawn => Event::Withdrawn(backer),
-            Outcome::Room(why) => {
-                let busy = why.filter(|it| it.code == Code::Busy);
-                let is_busy = busy.is_some();
-                self.last_refusal = busy.or(self.last_refusal.take());
-                Event::Room { backer, is_busy }
-            }
             Outcome::Spurned(Code::Stale) => Event::Lapsed(backer),
             Outcome::Spurned(Code::AlreadyIncluded) => Event::Included(backer),
-            Outcome::Spurned(_) | Outcome::Proven(_) => return false,
+            Outcome::Spurned(_) | Outcome::Proven(_) => return None,
         };
         if matches!(event, Event::Saved(_) | Event::Failed { .. } | Event::Withdrawn(_)) {
             self.open.remove(&backer);
         }
         self.machine.note(event, age_ms);
         self.stepped = None;
-        true
+        if self.is_saved() {
+            let extras = self.open.extract_if(.., |_, it| it.is_extra);
+            orders.extend(extras.map(|(to, _)| Order::Call(to, Request::Withdraw)));
+        }
+        Some(orders)
     }
 }

@@ -2,12 +2,12 @@
 //! the simulator's producers run it too. Times are milliseconds since the delivery began.
 //!
 //! Only a verified certificate changes what it does. Whatever validators merely say may bring a step
-//! forward, or put it off as far as a cap, which for a lack of room counts from its parent's finality.
+//! forward, or put it off as far as a cap.
 //! It never ends: its owner drops it when there is a proof.
 
 pub use super::backlog::Backlog;
 
-use super::{Config, backers::Backers, backlog::Turn, room::Room};
+use super::{Config, backers::Backers, backlog::Turn};
 use lattice_http::{
     Code,
     wire::{HEARTBEAT, MAX_TEAM},
@@ -21,8 +21,6 @@ const CLAIMS: usize = 2;
 /// So many busy backers mean overload. Liars are seldom so many of a group, and then they can keep
 /// the block waiting anyway.
 const MANY_BUSY: usize = 7;
-/// A block that is not final at this age is slow. It is less than [`Config::convoy_ms`].
-const SLOW_MS: u64 = 5000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum State {
@@ -57,6 +55,8 @@ pub struct View<'a> {
     pub upload_ms: u64,
     /// From [`Config::leads`].
     pub leads: bool,
+    /// The network is proven to be in a shortage, and the block has no grant yet.
+    pub awaits_turn: bool,
     /// From [`Config::is_small`].
     pub is_small: bool,
 }
@@ -67,8 +67,6 @@ pub enum Event {
     Heard(ValidatorIndex),
     /// The backer has shown that two thirds hold the block, and says that no other has signed it.
     Alone(ValidatorIndex),
-    /// The end of a question for room. A backer that gave no answer is not busy.
-    Room { backer: ValidatorIndex, is_busy: bool },
     /// The backer gave a certificate, which has been verified.
     Saved(ValidatorIndex),
     /// Its hand-in was broken off, since another backer had given a certificate.
@@ -86,8 +84,6 @@ pub enum Step {
     /// `team` is everyone at work, these among them. Each hand-in must end in [`Event::Saved`],
     /// [`Event::Withdrawn`] or [`Event::Failed`] within [`Config::transfer_time`].
     HandIn { to: Vec<ValidatorIndex>, team: Vec<ValidatorIndex> },
-    /// Show these the header, but not the bundle. Each question must end in [`Event::Room`].
-    AskForRoom(Vec<ValidatorIndex>),
     /// Ask these to see the newest certificate onto the relay chain.
     Offer(Vec<ValidatorIndex>),
     /// This backer is silent or overdue, so the chain's next blocks should try others first.
@@ -113,16 +109,15 @@ impl Repeat {
 pub struct Machine {
     config: Config,
     backers: Backers,
-    /// Its try was put off, because its parent was stuck or there was no room.
+    /// Its try was put off, because its parent was stuck or it had no grant.
     was_held: bool,
     /// It has been handed in, and is not being held for another try.
     has_left: bool,
     /// It left in another block's convoy, and two backers are still at work on it.
     is_following: bool,
     is_late: bool,
-    /// It or an ancestor is older than [`SLOW_MS`].
-    is_slow: bool,
-    room: Room,
+    /// Some backer has agreed to take it, if only for a while.
+    was_taken: bool,
     /// When that parent was taken.
     released_ms: Option<u64>,
     /// It has been behind a parent that had no certificate.
@@ -174,15 +169,12 @@ impl Machine {
 
     /// What its child must be told, together with [`Self::state`].
     pub fn backlog(&self) -> Backlog {
-        let mut backlog = self.backlog;
-        backlog.is_slow = self.is_slow;
-        backlog
+        self.backlog
     }
 
     /// In place of [`Self::step`], while it is proven to be on the relay chain, or cannot leave.
-    pub fn rest(&mut self, parent: Backlog, now_ms: u64) {
+    pub fn rest(&mut self) {
         self.wake_ms = u64::MAX;
-        self.is_slow = parent.is_slow || self.is_due(SLOW_MS, now_ms);
     }
 
     /// When the first of the backers who have not failed agreed to take the block.
@@ -206,9 +198,11 @@ impl Machine {
 
     pub fn note(&mut self, event: Event, now_ms: u64) {
         match event {
-            Event::Heard(backer) => self.backers.heard(backer, now_ms),
+            Event::Heard(backer) => {
+                self.backers.heard(backer, now_ms);
+                self.was_taken |= self.accepted_ms().is_some();
+            }
             Event::Alone(backer) => _ = self.alone.get_or_insert((backer, now_ms)),
-            Event::Room { backer, is_busy } => self.room.answered(backer, is_busy),
             Event::Saved(backer) => {
                 self.backers.saved(backer, now_ms);
                 if self.saved_ms.is_none() {
@@ -250,7 +244,6 @@ impl Machine {
         self.has_left &= !is_stuck || self.backers.at_work().len() >= CLAIMS;
         self.was_queued |= view.parent <= State::HandingIn;
         self.was_held |= is_stuck && !self.has_left;
-        self.is_slow = view.backlog.is_slow || self.is_due(SLOW_MS, now_ms);
         self.is_small = view.is_small;
         if self.wants_certificate() {
             let late_ms = self.accepted_ms().map(|ms| ms + self.config.longest_pause_ms);
@@ -293,17 +286,6 @@ impl Machine {
         self.was_held && !self.is_due(released_ms + view.upload_ms, now_ms)
     }
 
-    /// The questions for room that are due, if the block is to stay here for now.
-    fn stays(&mut self, view: View, now_ms: u64) -> Option<Vec<Step>> {
-        if self.has_left || !view.leads {
-            return None;
-        }
-        let (to, until_ms) = self.room.stay(view, now_ms)?;
-        self.was_held |= self.room.is_lacking(view);
-        self.wake_ms = self.wake_ms.min(until_ms);
-        Some(Vec::from_iter((!to.is_empty()).then_some(Step::AskForRoom(to))))
-    }
-
     /// The backer whose partners have let it down, once. Its certificate shows that the bundle has had
     /// time to arrive, so a liar can add copies only to a block whose run is slow too.
     fn lacks_partner(&mut self, view: View, now_ms: u64) -> Option<ValidatorIndex> {
@@ -328,9 +310,13 @@ impl Machine {
         } else if self.saved_ms.is_none() {
             self.turn.begin(view.backlog, now_ms);
         }
-        if let Some(questions) = self.stays(view, now_ms) {
+        // A liar would take it, and it would then wait as an accepted block. Validators leave room for one
+        // that was accepted before the shortage.
+        if view.awaits_turn && !self.was_taken {
+            self.has_left &= !self.backers.at_work().is_empty();
+            self.was_held |= !self.has_left;
             self.turn.begin_anew();
-            return questions;
+            return Vec::new();
         }
         // More copies would be wasted on a block that is included.
         let is_patient = self.saved_ms.is_some() && self.state() == State::Included;

@@ -8,13 +8,12 @@ mod delivery;
 mod diagnosis;
 mod group;
 pub mod machine;
-mod room;
 mod savings;
 #[cfg(test)]
 mod tests;
 
 pub use config::Config;
 pub(crate) use deliveries::Deliveries;
-pub use delivery::{BY_TERMS, Call, MOST_BACKERS, Outcome, Request, SLOW_RUNS};
+pub use delivery::{BY_TERMS, Call, Delivery, MOST_BACKERS, Order, Outcome, Request, SLOW_RUNS};
 pub use group::Links;
 pub use savings::{Recent, Savings};

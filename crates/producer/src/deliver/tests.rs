@@ -33,6 +33,7 @@ impl Play {
                 saving_ms: 250,
                 upload_ms: 0,
                 leads: true,
+                awaits_turn: false,
                 is_small: false,
             },
             rng: StdRng::seed_from_u64(0),

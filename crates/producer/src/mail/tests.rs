@@ -55,7 +55,7 @@ impl Bench {
             Ask::Waiting(_) => Answer::Waiting(false),
             Ask::Own(_) => {
                 let rows = [(chain(1), Row { received: self.taken, ..Row::default() })].into();
-                Answer::Own(Mailbox { time_ms: 1, rows }.into(), Vec::new())
+                Answer::Own(Mailbox { time_ms: 1, rows, ..Mailbox::default() }.into(), Vec::new())
             }
             Ask::Letters { cursor: Cursor { message, .. }, .. } => {
                 let letter = self.letters.get(message as usize / 40).cloned();

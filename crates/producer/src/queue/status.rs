@@ -125,6 +125,8 @@ impl Producer {
             Some("an ancestor, which this disk has lost, to be posted again".into())
         } else if self.view.proven().is_some() && !self.path.offers(post) {
             Some("the proof that tells whether it or a rival is final".into())
+        } else if self.view.proven().is_some_and(|it| it.chain.awaits_turn(post.number)) {
+            Some(lattice_http::wire::SHORTAGE_IN_WORDS.into())
         } else {
             let overdue_since_ms = self.now.ms().checked_sub(self.config.longest_pause_ms)?;
             self.deliveries.obstacle(post.number, overdue_since_ms)

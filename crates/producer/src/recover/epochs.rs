@@ -94,7 +94,14 @@ impl Producer {
         !self.is_due(since_ms + COURTESY_MS)
     }
 
-    /// To hold a post for them would then only hold its team up.
+    /// A post need not wait for the next try.
+    pub(crate) fn hurry_lists(&mut self) {
+        if let Survey::Listing { epoch, .. } = self.recovery.survey {
+            self.asks.hurry(&Ask::Held(epoch));
+        }
+    }
+
+    /// To hold a post for more than one try would then only hold its team up.
     pub(crate) fn has_long_lacked_lists(&self) -> bool {
         let Survey::Listing { since_ms, .. } = self.recovery.survey else { return false };
         since_ms + COURTESY_MS < self.now.ms()

@@ -2,6 +2,7 @@
 
 use crate::bench::{Bench, post};
 use lattice_http::{Code, wire::Stage};
+use lattice_producer::Record;
 use lattice_protocol::{BlockId, Header};
 
 /// Bug 2020.
@@ -26,6 +27,30 @@ fn a_post_is_lost_only_once_its_rival_is_final() {
             Some(rival.id().into())
         );
     }
+}
+
+/// Bug 2980.
+#[test]
+fn a_queued_post_is_called_lost_only_once_a_restart_would_know_that() {
+    let mut bench = Bench::new();
+    let [first] = bench.queue(["a"]);
+    let rival = bench.foreign(first.tip(), "theirs");
+    bench.holds_writes = true;
+    let ticket = bench.send(post("b", Some(first.id())));
+    bench.run(100);
+    [&first, &rival].into_iter().for_each(|it| bench.finalize(it));
+    bench.run(5000);
+    assert_eq!(bench.replies.get(&ticket), None);
+
+    bench.holds_writes = false;
+    assert_eq!(bench.reply_to(ticket).unwrap_err().lost_to, Some(rival.id().into()));
+    let own = bench.disk.values().find_map(|record| match record {
+        Record::Signed(it) if it.header.number == 2 => Some(it.header.clone()),
+        _ => None,
+    });
+    bench.is_cut_off = true;
+    bench.restart();
+    assert_eq!(bench.status(&own.unwrap()).lost_to, Some(rival.id()));
 }
 
 #[test]

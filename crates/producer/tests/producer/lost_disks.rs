@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, INVALID, head, post};
 use lattice_http::{Code, wire::Stage};
-use lattice_producer::{Record, recover::Lists};
+use lattice_producer::{Event, Record, recover::Lists};
 use lattice_protocol::{BlockId, Header, SignedHeader};
 
 const ORIGIN: Option<BlockId> = Some(BlockId::ZERO);
@@ -173,6 +173,19 @@ fn a_damaged_record_keeps_its_place_through_restarts_until_it_is_repeated_or_giv
     }
 }
 
+/// Bug 2800.
+#[test]
+fn a_failing_disk_does_not_hide_a_lost_block() {
+    let mut bench = Bench::new();
+    let [_, second] = bench.queue(["a", "b"]);
+    bench.holds_writes = true;
+    bench.restart_with(damaging(&bench, &second));
+    bench.run(100);
+    bench.handle(Event::DiskFails);
+    let causes = Vec::from_iter(bench.core.hindrances(bench.now_ms).map(|it| it.detail));
+    assert!(causes[0].contains("its disk") && causes[1].contains("block 2, whose"), "{causes:?}");
+}
+
 #[test]
 fn a_damaged_record_keeps_no_place_on_its_parents_rival() {
     let mut bench = Bench::new();
@@ -239,7 +252,6 @@ fn a_silent_epoch_is_waited_for_unless_it_has_retired_or_never_had_the_chain() {
             bench.first_epoch = 2;
             bench.restart();
         }
-        bench.run(5000);
         assert_eq!(bench.ask(post("new", None)).unwrap().number, 1);
     }
 }

@@ -8,7 +8,7 @@ use lattice_protocol::{BlockId, Digest, RulesInfo, Terms, queue};
 /// Bug 1790. The clock is the bench's own.
 #[test]
 fn a_chain_of_100_ms_that_awaits_each_answer_keeps_up_unless_a_look_takes_longer() {
-    for (round_trip_ms, is_current) in [(80, true), (110, false)] {
+    for (round_trip_ms, is_current) in [(100, true), (110, false)] {
         let mut bench = Bench::new();
         bench.round_trip_ms = round_trip_ms;
         bench.set_interval(100);
@@ -18,7 +18,23 @@ fn a_chain_of_100_ms_that_awaits_each_answer_keeps_up_unless_a_look_takes_longer
             let next = Post { is_current, ..post(&turn.to_string(), Some(parent)) };
             parent = bench.ask(next).unwrap().id;
         }
-        assert!(bench.now_ms < began_ms + 100 * 100, "it is {} ms in", bench.now_ms - began_ms);
+        assert!(bench.now_ms <= began_ms + 100 * 100, "it is {} ms in", bench.now_ms - began_ms);
+    }
+}
+
+/// Bug 2180. The bench makes a relay block in each millisecond.
+#[test]
+fn a_start_takes_a_whole_queue_if_its_chain_has_long_been_idle() {
+    for (idle_ms, room) in [(0, 5..21), (2000, 21..22)] {
+        let mut bench = Bench::new();
+        bench.set_interval(6000);
+        bench.chain.burst = 16;
+        (0..20).for_each(|_| bench.finalize(&bench.foreign(bench.chain.finalized, "old")));
+        bench.restart();
+        bench.now_ms += idle_ms;
+        bench.run(100);
+        let taken = (0..).take_while(|it| bench.ask(post(&format!("{it}"), None)).is_ok()).count();
+        assert!(room.contains(&taken), "{taken} after {idle_ms} ms");
     }
 }
 

@@ -77,6 +77,7 @@ impl From<ChainInfo> for crate::ChainInfo {
             interval_ms: old.interval_ms,
             burst: old.burst,
             granted_ms: 0,
+            granted_through: None,
             sequence: old.sequence,
             registrar_sequence: old.registrar_sequence,
             allowance: old.allowance,

@@ -3,7 +3,7 @@
 //!
 //! A chain that is away is not among the state's chains, so nothing can be said or proven of its tip.
 
-use super::{Stopwatch, record, scaled_ms};
+use super::{COSTLY_IN_A_BLOCK, Stopwatch, record, scaled_ms};
 use crate::{
     Chain, Event, Registered, Rejection, State,
     draft::Draft,
@@ -21,14 +21,11 @@ use std::{
     sync::Arc,
 };
 
-/// Each costs every validator a pairing.
-const ARRIVALS_IN_A_BLOCK: usize = 16;
-
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Progress {
+pub(super) struct Progress {
     /// The hashes of the modules that this version does not admit.
     refused: BTreeSet<Digest>,
-    is_ready: bool,
+    pub is_ready: bool,
     /// By their heights.
     signals: [Option<Beacon>; 2],
     /// From the first arrival.
@@ -75,7 +72,9 @@ impl State {
         let (disabled, most) = (self.disabled.len(), validator_set.thresholds().faulty());
         Rejection::at_most("the most disabled validators", disabled as u64, most as u64)?;
 
-        let (away, mut full) = (record::thaw(validator_set, records)?, self.clone());
+        let (away, rest) = record::thaw(validator_set, records)?;
+        self.inherit_roll(validator_set, rest)?;
+        let mut full = self.clone();
         for (name, chain) in away.iter() {
             full.vet_registration(validator_set, &chain.registration())?;
             full.chains.edit().insert(name.clone(), chain.clone());
@@ -95,7 +94,7 @@ impl State {
         self.changes.arrivals.as_ref().map(|arrivals| &*arrivals.progress)
     }
 
-    fn edit_progress(&mut self) -> &mut Progress {
+    pub(super) fn edit_progress(&mut self) -> &mut Progress {
         self.changes.arrivals.as_mut().expect("this epoch awaits chains").progress.edit()
     }
 
@@ -209,7 +208,7 @@ impl Draft<'_> {
     /// Chains that have arrived before are passed over.
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Result<(), Rejection> {
         self.state.vet_arrival(arrival)?;
-        if self.arrivals == ARRIVALS_IN_A_BLOCK {
+        if self.costly_changes == COSTLY_IN_A_BLOCK {
             return Err(Rejection::BlockFull);
         }
         if !arrival.is_for(self.validator_set) {
@@ -228,7 +227,7 @@ impl Draft<'_> {
             progress.edit().is_ready = true;
         }
 
-        self.arrivals += 1;
+        self.costly_changes += 1;
         // The predecessor's time may be ahead of the clocks, and no mailbox's may fall.
         if let Some(sealed) = arrival.seal.headers.first() {
             state.time_ms = state.time_ms.max(sealed.time_ms);

@@ -2,16 +2,22 @@
 //!
 //! `adoption` and `closing` are the old epoch's part, and `arrival` is the new one's. `record` says
 //! what of a chain crosses. `docs/protocol/epochs.md` has the reasons.
+//!
+//! `turn` is where a change begins that nobody arranges (R26, R27), with `roll`, `next` and `attempt`.
 
 mod adoption;
 mod arrival;
+mod attempt;
 mod closing;
 mod locations;
+mod next;
 mod old_record;
 mod record;
 mod revival;
+mod roll;
 #[cfg(feature = "testing")]
 mod testing;
+mod turn;
 
 use crate::{
     Refusal, Rejection, State,
@@ -29,6 +35,8 @@ use lattice_protocol::{
 use std::collections::BTreeMap;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
+/// Arrivals and cards, each of which costs every validator a pairing.
+const COSTLY_IN_A_BLOCK: usize = 16;
 
 /// A wait that shrinks with the retention, so that a test network can change in minutes.
 fn scaled_ms(params: &Params, usual_ms: u64, least_ms: u64) -> u64 {
@@ -69,18 +77,21 @@ pub(crate) struct Changes {
     /// Only in an epoch to which chains are handed over.
     arrivals: Option<Arrivals>,
     locations: Shared<BTreeMap<ValidatorIndex, Signed<Location>>>,
+    turns: turn::Turns,
 }
 
-impl Default for Changes {
-    fn default() -> Self {
-        let (endorsements, locations) = Default::default();
-        Self { endorsements, phase: Phase::Open(0), arrivals: None, locations }
+impl Changes {
+    pub fn new(validator_set: &ValidatorSet) -> Self {
+        let ((endorsements, locations), turns) =
+            (Default::default(), turn::Turns::new(validator_set));
+        Self { endorsements, phase: Phase::Open(0), arrivals: None, locations, turns }
     }
 }
 
 impl Commit for Changes {
     fn commit(&self, out: &mut Vec<u8>) {
-        let Self { endorsements, phase, arrivals, locations } = self;
+        let Self { endorsements, phase, arrivals, locations, turns } = self;
+        turns.commit(out);
         endorsements.commit(out);
         locations.commit(out);
         match phase {
@@ -102,10 +113,16 @@ pub(crate) fn key(change: &Change) -> u64 {
         }
         Change::Endorsement(signed) => 1 << 63 | u64::from(signed.body.validator),
         Change::Move(signed) => 3 << 62 | u64::from(signed.body.validator),
+        Change::Turn(step) => 1 << 63 | turn::key(step),
     }
 }
 
 impl State {
+    /// Whether it has neither adopted a successor nor closed.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self.changes.phase, Phase::Open(_))
+    }
+
     pub(crate) fn vet_change(
         &self,
         validator_set: &ValidatorSet,
@@ -116,6 +133,7 @@ impl State {
             Change::Signal(signal) => self.vet_signal(signal).map(drop),
             Change::Arrival(arrival) => self.vet_arrival(arrival),
             Change::Move(signed) => self.vet_move(validator_set, &signed.body),
+            Change::Turn(step) => self.vet_step(validator_set, step),
         }
     }
 
@@ -175,11 +193,13 @@ impl Draft<'_> {
             Change::Signal(signal) => self.signal(signal),
             Change::Arrival(arrival) => self.arrive(arrival),
             Change::Move(location) => self.move_to(location),
+            Change::Turn(step) => self.turn(step),
         }
     }
 
     /// Runs last at each height, once its blocks have ended and their signers are punished.
     pub fn advance_change(&mut self) {
+        self.advance_roll();
         self.advance_arrivals();
         self.advance_adoption();
         self.hand_over();

@@ -12,11 +12,12 @@ use lattice_protocol::{Registration, Rules, ValidatorSet, decode, encode};
 impl Chain {
     /// The chain as the next epoch gets it. What is not copied here begins anew there: its buckets,
     /// and all that counts this epoch's time, serials or records.
-    fn handed_over(&self) -> Self {
+    pub(super) fn handed_over(&self) -> Self {
         let mut next = Self::new(&self.registration(), self.schedule.in_force().clone());
         (next.included, next.finalized) = (self.finalized, self.finalized);
         (next.sequence, next.registrar_sequence) = (self.sequence, self.registrar_sequence);
         next.mailbox = self.mailbox;
+        next.row = self.row.handed_over();
         // It bounds the queue that a gateway brings along.
         next.shortest_interval_ms = self.shortest_interval_ms;
         next.suspended_after = self.suspended_after;
@@ -50,19 +51,24 @@ impl Chain {
     }
 }
 
-/// Every chain with its modules, for an opening.
-pub(super) fn freeze(state: &State) -> Bytes {
+/// Every chain with its modules, and then the roll, for an opening.
+pub(super) fn freeze(state: &State, validator_set: &ValidatorSet) -> Bytes {
     let chains = state.chains().map(|it| (it.name.clone(), Shared::new(it.handed_over())));
     let mut records = Vec::new();
     write_chains(&Shared::new(chains.collect()), &mut records).expect("it is written to memory");
+    records.extend(state.frozen_roll(validator_set));
     records.into()
 }
 
-pub(super) fn thaw(validator_set: &ValidatorSet, mut records: &[u8]) -> Result<Chains, Rejection> {
+/// The chains, and what follows them. An earlier version has no roll.
+pub(super) fn thaw<'a>(
+    validator_set: &ValidatorSet,
+    mut records: &'a [u8],
+) -> Result<(Chains, Option<&'a [u8]>), Rejection> {
     let chains = if validator_set.follows_old() {
-        old_record::thaw(records)
+        old_record::thaw(records).map(|chains| (chains, None))
     } else {
-        read_chains(&mut records).ok()
+        read_chains(&mut records).ok().map(|chains| (chains, Some(records)))
     };
     chains.ok_or(Rejection::OutOfRange("the opening's list of chains"))
 }

@@ -1,10 +1,10 @@
 //! R23: what the successor of a stopped epoch takes from its last state.
 
 use super::record;
-use crate::{Chain, Pending, Registered, State, shared::Shared};
+use crate::{Chain, Load, Pending, Registered, State, draft::Draft, shared::Shared};
 use bytes::Bytes;
 use lattice_protocol::{
-    Awaited, Certified, Header, Limits, Registration, Reservation, Rules, ValidatorSet,
+    Arrival, Awaited, Certified, Header, Limits, Registration, Reservation, Rules, ValidatorSet,
 };
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ impl Pending {
 impl State {
     /// What an opening awaits, with the chains as they are now. Pending blocks stay behind.
     pub fn bequest(&self, validator_set: &ValidatorSet) -> (Awaited, Bytes) {
-        let records = record::freeze(self);
+        let records = record::freeze(self, validator_set);
         let awaited = Awaited {
             records: Awaited::hash_of(&records),
             disabled: self.disabled.clone(),
@@ -30,6 +30,20 @@ impl State {
             links: validator_set.links_with(self.closing()),
         };
         (awaited, records)
+    }
+
+    /// Takes the chains that were still away from `whole`, which must have them all, as if its relay
+    /// block had been made. Afterwards the state is good only for [`Self::bequest`].
+    pub fn settle_by(&mut self, validator_set: &ValidatorSet, whole: &Arrival) {
+        if !self.is_settled() {
+            let mut draft = Draft::new(validator_set, self, self.time_ms, Load::MAX);
+            // A closing shows that this epoch was ready, even if no disk does.
+            draft.state.edit_progress().is_ready = true;
+            if draft.arrive(whole).is_ok() {
+                draft.advance_arrivals();
+                *self = draft.state;
+            }
+        }
     }
 
     /// Whether this has approved a pending block at some time. A quick proof may rest on it, even if

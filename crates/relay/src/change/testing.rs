@@ -2,9 +2,10 @@
 
 use crate::{State, testing::Net};
 use lattice_protocol::{
-    Arrival, Change, Digest, Endorsement, Entry, FinalityCertificate, Genesis, Params,
+    Arrival, Change, Digest, Endorsement, Entry, FinalityCertificate, Genesis, KeySigned, Params,
     READY_HEIGHT, RelayHeader, Seed, Signed, Tickets, ValidatorIndex, ValidatorKeys, ValidatorSet,
     deal_charter, finalize_as,
+    turn::{Act, Decree, Request, Step, Wish},
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
@@ -42,6 +43,28 @@ impl Net {
         let body = Endorsement { validator, number, proposal, absences };
         let signed = Signed::new(&self.validator_set, &self.identity(validator), body);
         Change::Endorsement(signed).into()
+    }
+
+    pub fn request(&self, validator: ValidatorIndex, wish: Wish) -> Entry {
+        let number = self.state.roll().standing(validator).number + 1;
+        let body = Request { validator, number, wish };
+        Step::Request(Signed::new(&self.validator_set, &self.identity(validator), body)).into()
+    }
+
+    pub fn decree(&self, act: Act) -> Entry {
+        let body = Decree { number: self.state.roll().decrees + 1, act };
+        Step::Decree(KeySigned::new(&self.validator_set, &self.registrar, body)).into()
+    }
+
+    /// Disables a validator without a dispute.
+    pub fn disable(&mut self, validator: ValidatorIndex) {
+        self.state.disabled.insert(validator);
+    }
+
+    /// Lets this much steady time pass at once.
+    pub fn skip(&mut self, ms: u64) {
+        self.state.now.steady_ms += ms;
+        self.step(&[]);
     }
 
     /// Everybody endorses the charter.

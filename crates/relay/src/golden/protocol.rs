@@ -79,6 +79,17 @@ fn finality(golden: &mut Golden, net: &mut Net) {
     proof(golden, net, "finality proof", &applied);
 }
 
+fn seats(golden: &mut Golden, net: &mut Net) {
+    let (header, height) = (net.header(&chain(0), 2), net.state.height() + 1);
+    let entries = [net.seat(&header), net.seat(&net.child(&chain(0), header.tip(), 0))];
+    step(golden, net, "seat", &entries);
+    let entries =
+        [Entry::Beacon(net.beacon(height)), Entry::Candidate(Box::new(net.candidate(header)))];
+    step(golden, net, "seated block", &entries);
+    golden.value("seated block: tranches", &net.tranches(net.state.next_serial() - 1));
+    net.approve(net.state.next_serial() - 1);
+}
+
 fn dispute(golden: &mut Golden, net: &mut Net) {
     let serial = net.include(&chain(0));
     net.draw(serial);
@@ -99,6 +110,9 @@ fn ticks(golden: &mut Golden, net: &mut Net) {
         step(golden, net, name, &[entry]);
     }
     golden.value("page of records", &**net.state.records());
+    net.idle(lattice_protocol::BUSY_SLOT_MS);
+    let busy = net.attested(Attestation::Busy { slot: net.state.busy_slot() });
+    step(golden, net, "busy", &[busy]);
 }
 
 fn orders_and_a_change(golden: &mut Golden, net: &mut Net) {
@@ -161,6 +175,7 @@ fn ids_statements_roots_and_proofs_are_as_pinned() {
     step(&mut golden, &mut net, "first beacon", &[first]);
     chain_updates(&mut golden, &mut net);
     finality(&mut golden, &mut net);
+    seats(&mut golden, &mut net);
     dispute(&mut golden, &mut net);
     ticks(&mut golden, &mut net);
     orders_and_a_change(&mut golden, &mut net);

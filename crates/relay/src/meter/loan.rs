@@ -1,5 +1,6 @@
 //! One chain's account with the meter.
 
+use super::shortage::Ration;
 use crate::{Chain, REFILL_SPEED, work::Work};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{CREDIT_MS, Header};
@@ -24,6 +25,7 @@ pub(crate) struct Loan {
     /// When its rate has paid for the bytes of all its blocks.
     bytes_paid_ms: u64,
     distrusted_until_ms: u64,
+    pub(super) ration: Option<Ration>,
 }
 
 impl Chain {
@@ -70,6 +72,7 @@ impl Chain {
 
     /// A block within the floor uses the grant up too, or the two together could exceed the pool.
     pub(super) fn spend(&mut self, header: &Header, time_ms: u64, is_lent: bool) {
+        self.spend_turn(header);
         self.loan.grant = self.loan.grant.less(self.work_of(header));
         let price_ms = self.bytes_price_ms(header).div_ceil(REFILL_SPEED.into());
         self.loan.bytes_paid_ms = self.loan.bytes_paid_ms.max(time_ms).saturating_add(price_ms);

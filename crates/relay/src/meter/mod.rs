@@ -4,8 +4,11 @@
 //! *grant*. After each relay block, the chains that are short of their floor get grants in turns, until
 //! all that can become pending is what the machines clear in time under the worst attack.
 //! Nothing that another chain or a validator does takes a grant back.
+//!
+//! In a [`shortage`] the floors need grants too.
 
 mod loan;
+mod shortage;
 mod turns;
 
 pub(crate) use loan::Loan;
@@ -14,6 +17,7 @@ pub use loan::{BORROWING_BURST, SAVINGS_MS};
 use crate::{Chain, State, work::Work};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainName, Header, ValidatorSet, window};
+use shortage::Shortage;
 use std::collections::BTreeSet;
 
 /// Every block may run for twice what it declares, so the pool has only the time that the registrar sells.
@@ -31,6 +35,7 @@ pub(crate) struct Meter {
     turn_ms: u64,
     /// When the genesis's blocks a second have paid for all that were granted, or included without that.
     blocks_paid_us: u64,
+    shortage: Shortage,
 }
 
 /// What is left to lend.
@@ -76,7 +81,8 @@ impl State {
     }
 
     pub fn free_room(&self, validator_set: &ValidatorSet) -> FreeRoom {
-        let Work { ms: cpu_ms, bytes, .. } = self.free(validator_set);
+        let free = if self.is_in_shortage() { Work::default() } else { self.free(validator_set) };
+        let Work { ms: cpu_ms, bytes, .. } = free;
         FreeRoom { cpu_ms, bytes }
     }
 
@@ -87,7 +93,9 @@ impl State {
 
     /// Whether the chain's floor has room for this block now. If not, it needs a grant.
     pub(crate) fn is_within_floor(&self, chain: &Chain, header: &Header) -> bool {
-        chain.next_token_ms() <= self.time_ms && self.vet_own_credit(chain, header).is_ok()
+        chain.next_token_ms() <= self.time_ms
+            && self.vet_own_credit(chain, header).is_ok()
+            && !chain.awaits_turn(header.number)
     }
 
     /// Pays for a block that has just become pending.

@@ -2,7 +2,7 @@
 
 use super::pool;
 use crate::{Chain, State, draft::Draft, work::Work};
-use lattice_protocol::{CREDIT_MS, ChainName};
+use lattice_protocol::{CREDIT_MS, ChainName, Header};
 use std::{cell::OnceCell, cmp::Reverse, collections::BinaryHeap};
 
 /// A chain is passed over while a block of it has been pending for this long, beside its own run. So
@@ -12,6 +12,9 @@ const PROMPT_MS: u64 = 6000;
 const TURNS_IN_A_CREDIT: u64 = 5;
 /// Blocks can take twice what they declare, so one chain is lent at most this part of the pool.
 const CHAINS_IN_THE_POOL: u64 = 4;
+
+/// Of a borrower's credit, what may be pending or with its backers. Under attack that is cleared in 38 s.
+const BACKED_PERCENT: u64 = 160;
 
 /// A chain that may be granted more.
 struct Claim {
@@ -66,6 +69,20 @@ impl State {
         })
     }
 
+    /// Whether backers may begin on a block that has no room yet, since some will have opened by its end.
+    /// So a borrower's credit is held only while its blocks are pending. The relay chain takes no more for this.
+    pub(crate) fn may_back_ahead(&self, chain: &Chain, header: &Header) -> bool {
+        let all = self.pending_work(chain).plus(chain.work_ahead(header));
+        let most = Work::credit(&chain.reserved()).times(BACKED_PERCENT).part(100);
+        chain.may_borrow()
+            && chain.is_low_on_tokens(self.time_ms)
+            && chain.is_solvent(self.time_ms)
+            && self.is_prompt(chain)
+            && !self.is_in_shortage()
+            && all.ms <= most.ms
+            && all.bytes <= most.bytes
+    }
+
     /// Forgets the borrowers whose floor is enough again.
     fn claims(&mut self, pool: Work) -> Vec<Claim> {
         let (mut borrowers, mut claims) = (std::mem::take(&mut self.meter.borrowers), Vec::new());
@@ -83,6 +100,10 @@ impl State {
 impl Draft<'_> {
     /// Serves the chain that has had least for its reservation, again and again.
     pub fn lend(&mut self) {
+        self.ration();
+        if self.state.is_in_shortage() {
+            return;
+        }
         let (state, validator_set) = (&mut self.state, self.validator_set);
         let (time_ms, mut claims) = (state.time_ms, state.claims(pool(validator_set)));
         let first_turn = |it: &Claim| state.chains[&it.name].loan.turn_ms.max(state.meter.turn_ms);

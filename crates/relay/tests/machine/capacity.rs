@@ -99,7 +99,7 @@ fn a_block_takes_credit_until_it_ends_and_the_next_is_refused_by_name_and_kept()
     assert_eq!(fill(&mut net).len(), 2);
 }
 
-/// Overloaded backers would take one block at a time, and the relay chain cannot know that.
+/// The relay chain knows of no overload before a shortage, and then lets the credit be used up once.
 #[test]
 #[should_panic(expected = "more than its share")] // Open bug 50.
 fn under_overload_lying_backers_gain_a_chain_nothing() {
@@ -254,7 +254,7 @@ fn the_default_genesis_admits_sixty_chains_with_the_default_limits_at_their_rate
     assert_eq!(fill(&mut net.without_loans()).len(), 5);
 }
 
-/// The table in `docs/operating.md`.
+/// The table in `docs/founding.md`.
 #[test]
 fn machines_carry_the_default_chains_that_the_guide_gives() {
     let most = |validators, on: Machines| {

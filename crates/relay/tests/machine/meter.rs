@@ -209,3 +209,19 @@ fn bytes_are_lent_only_from_an_hour_of_the_chains_own_rate() {
     assert!((SAVINGS_MS..SAVINGS_MS + price_ms).contains(&(count * price_ms / 2)), "{count}");
     assert!(run_for(&mut net, 10_000, 5 << 20) == 0);
 }
+
+#[test]
+fn backers_work_ahead_for_a_prompt_borrower_and_the_relay_chain_takes_no_more_for_that() {
+    let mut net = stating(workers(1), 5);
+    run_for(&mut net, 10_000, 5 << 20);
+    flood(&mut net, 0..1);
+    let (count, next) = (pending(&net, 0), block(&net, 0, 5 << 20));
+    let admitted = |net: &Net| {
+        let ahead = |more| net.sign(Header { number: next.number + more, ..next.clone() });
+        (0..).take_while(|&more| net.state.admit(&ahead(more)).is_ok()).count() as u64
+    };
+    assert!(count < 8 && count + admitted(&net) == 8, "{count}");
+    assert!(offer(&mut net, 0).is_none());
+    net.idle(7000);
+    assert_eq!(admitted(&net), 0, "its blocks are late");
+}

@@ -140,6 +140,19 @@ fn a_suspect_is_served_after_the_other_producers() {
 }
 
 #[test]
+fn a_sender_has_room_for_its_own_votes_and_one_accusation_that_it_passes_on() {
+    for voters in [[0, 1, 2], [1, 2, 0]] {
+        let mut net = Net::new(10, 1);
+        let (serial, mut pool) = (net.include(&chain(0)), Pool::new(net.validator_set.clone()));
+        for voter in voters {
+            pool.add(&net.state, 0, net.votes(voter, &[(serial, Verdict::Invalid)]));
+        }
+        lead(&mut net, &mut pool);
+        assert_eq!([0, 1, 2].map(|voter| net.block(serial).has_voted(voter)), [true, true, false]);
+    }
+}
+
+#[test]
 fn a_nonce_goes_on_the_log_once() {
     let mut net = Net::new(4, 0);
     let mut pool = Pool::new(net.validator_set.clone());

@@ -121,6 +121,17 @@ fn saved_certificates_with_the_same_signers_cost_a_leader_one_pairing() {
 }
 
 #[test]
+fn a_chains_line_of_blocks_costs_a_leader_one_pairing_and_one_batch_of_backings() {
+    let net = Net::new(10, 1);
+    let line = std::iter::successors(Some(net.header(&chain(0), 0)), |parent| {
+        Some(net.child(&chain(0), parent.tip(), 0))
+    });
+    let work = work_to_build(&net, line.take(3).map(|it| entry(net.candidate(it))).collect());
+    assert_eq!(work.iter().filter(|work| matches!(work, Work::BlsVerify { .. })).count(), 1);
+    assert!(work.contains(&Work::Ed25519Verify { signatures: 6 }), "{work:?}");
+}
+
+#[test]
 fn a_leader_checks_the_signatures_of_votes_as_one_batch() {
     let mut net = Net::new(25, 1);
     let serial = net.include(&chain(0));

@@ -11,6 +11,8 @@ use std::{
 /// Compiling may take this many times as long as the rules have been interpreted.
 const ALLOWANCE: u32 = 8;
 pub(crate) const MOST_TIME: Duration = Duration::from_secs(30);
+/// Rules that have been interpreted for this long get all of that.
+pub(super) const FULLY_EARNED: Duration = MOST_TIME.checked_div(ALLOWANCE).expect("it is not zero");
 /// Ethereum's rules take 3 MiB. Those unused for longest make room.
 const KEPT_BYTES: usize = 512 << 20;
 /// Each entry counts as at least this large, which bounds their number.
@@ -32,6 +34,8 @@ pub(super) struct Entry {
     pub state: State,
     /// Its last attempt failed, or its code did. Code on disk would do no better.
     pub has_failed: bool,
+    /// Compiling has failed with all the time that there is, although this machine compiles other rules.
+    pub is_hopeless: bool,
     /// A run has looked for its code on disk. Later ones do not wait for that.
     pub was_sought: bool,
     used_at: Instant,
@@ -68,10 +72,15 @@ impl Book {
             due: first_due(&rules.module),
             state: State::Interpreted,
             has_failed: false,
+            is_hopeless: false,
             was_sought: false,
             used_at,
         };
         self.entries.entry(rules.hash).and_modify(|it| it.used_at = used_at).or_insert_with(new)
+    }
+
+    pub fn is_hopeless(&self, rules: &Rules) -> bool {
+        self.entries.get(&rules.hash).is_some_and(|entry| entry.is_hopeless)
     }
 
     pub fn make_room(&mut self) {

@@ -17,7 +17,7 @@ use crate::{
     wire::{Answer, Order},
     worker::Worker,
 };
-use book::{ADVANCE, Book, State, first_due};
+use book::{ADVANCE, Book, FULLY_EARNED, State, first_due};
 use bytes::Bytes;
 use lattice_executor::{Fault, MAX_CODE_BYTES};
 use parking_lot::Mutex;
@@ -106,8 +106,16 @@ impl Compiled {
         let entry = book.entry(rules);
         (entry.state, entry.has_failed) = (State::Interpreted, true);
         entry.due = entry.interpreted.max(first_due(&rules.module)) * BACKOFF;
+        if !entry.is_hopeless {
+            // No block of theirs can be called late before an attempt has had all its time.
+            entry.due = entry.due.min(entry.interpreted + FULLY_EARNED);
+        }
         let rules = hex::encode(rules.hash);
         tracing::warn!(rules, %why, "these rules are interpreted for now, which is slower");
+    }
+
+    pub fn is_hopeless(&self, rules: &Rules) -> bool {
+        self.book.lock().is_hopeless(rules)
     }
 
     fn wake(self: &Arc<Self>, book: &mut Book) {
@@ -132,6 +140,10 @@ impl Compiled {
             Some(folder) => folder.get_or_compile((module, time), needed, compile),
             None => compile(),
         };
+        if code.is_err() && time == MOST_TIME {
+            let toy = self.in_a_worker(&Rules::toy().module, MOST_TIME);
+            self.book.lock().entry(rules).is_hopeless = matches!(toy, Ok(Ok(_)));
+        }
         self.keep(rules, code.inspect_err(|why| self.on_failure(rules, why))?);
         Ok(())
     }
@@ -139,7 +151,8 @@ impl Compiled {
     fn keep(&self, rules: &Rules, code: Vec<u8>) -> Bytes {
         let (code, mut book) = (Bytes::from(code.into_boxed_slice()), self.book.lock());
         let entry = book.entry(rules);
-        (entry.state, entry.has_failed) = (State::Native(code.clone()), false);
+        entry.state = State::Native(code.clone());
+        (entry.has_failed, entry.is_hopeless) = (false, false);
         book.make_room();
         code
     }

@@ -47,8 +47,8 @@ fn a_blocks_messages_and_verdict_cost_the_same_among_few_and_many() {
             messages.extend(
                 [
                     Message::Want { block: block.id, purpose: Purpose::Approval, whole: false },
-                    Message::Calls(vec![block.serial]),
-                    Message::Approvals(vec![(block.serial, approval(from))]),
+                    Message::Calls(vec![block.seat.number]),
+                    Message::Approvals(vec![(block.seat.number, approval(from))]),
                 ]
                 .map(|message| (from, message)),
             );

@@ -16,7 +16,7 @@ use lattice_protocol::{
     Verdict,
 };
 use lattice_relay::testing::{Net, chain};
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 /// 150 validators, so that the draw matters, and one block that is included and drawn.
 static DRAWN: LazyLock<Net> = LazyLock::new(|| {
@@ -60,7 +60,7 @@ fn told(h: &mut Harness, assignments: &mut Assignments) -> [Vec<ValidatorIndex>;
 }
 
 fn sorted(some: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
-    std::collections::BTreeSet::from_iter(some.iter().copied()).into_iter().collect()
+    BTreeSet::from_iter(some.iter().copied()).into_iter().collect()
 }
 
 #[test]
@@ -400,6 +400,47 @@ fn a_surplus_check_gives_way_in_a_queue_of_seconds_but_not_for_ever() {
 }
 
 #[test]
+fn a_ticket_that_an_unlucky_draw_needs_goes_before_an_uncalled_one_except_under_overload() {
+    let (first, _) = bounds(0);
+    let uncalled_ms = owed(&mut checker(first - 3, first)).1;
+    for (low, is_overloaded, goes_first) in
+        [(first, false, true), (first, true, false), (first * 3 / 2, false, false)]
+    {
+        let mut h = checker(low, low + 3);
+        if is_overloaded {
+            let now = h.ctx.now;
+            h.ctx.overload.on_sign(now);
+        }
+        assert_eq!(owed(&mut h).1 < uncalled_ms, goes_first, "{low}, {is_overloaded}");
+    }
+}
+
+#[test]
+fn an_overloaded_validator_checks_a_seated_block_only_while_it_owes_no_included_one() {
+    let mut net = DRAWN.clone();
+    let header = Header { bundle_bytes: 5 << 20, ..net.header(&chain(1), 0) };
+    net.step(&[net.seat(&header)]);
+    net.step(&[Entry::Beacon(net.beacon(net.state.height()))]);
+    let begins = |me, is_overloaded| {
+        let (mut h, mut assignments) = (Harness::of(net.clone(), me), Assignments::default());
+        h.hold(header.id());
+        if is_overloaded {
+            let now = h.ctx.now;
+            h.ctx.overload.on_sign(now);
+        }
+        told(&mut h, &mut assignments);
+        let owed = priority::owed(&h.ctx, &assignments, &Voter::default());
+        let ahead = owed.iter().find(|it| !it.pending.is_included())?;
+        Some((owed.len(), ahead.called))
+    };
+    let all = |is_overloaded| {
+        BTreeSet::from_iter(net.everyone().filter_map(|me| begins(me, is_overloaded)))
+    };
+    assert_eq!(all(false), [(1, true), (2, true)].into());
+    assert_eq!(all(true), [(1, true), (2, false)].into());
+}
+
+#[test]
 fn a_leader_slows_down_only_if_it_is_short_of_cpu_and_an_approval_is_late() {
     for (is_starved, age_s) in [(true, 6), (true, 3), (false, 6)] {
         let mut net = DRAWN.clone();
@@ -424,7 +465,7 @@ fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
         let (thresholds, block) = (net.validator_set.thresholds(), net.block(0).id);
         let fits = |&v: &ValidatorIndex| {
             (low + 1..=high).contains(&tranches[usize::from(v)])
-                && (participation::round(&policy, thresholds, block, v) > 0) == round
+                && (participation::round(&policy, thresholds, block, v, 0) > 0) == round
         };
         owed(&mut Harness::of(net.clone(), (2..150).find(fits).unwrap()))
     };
@@ -541,7 +582,7 @@ fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
     net.step(&[net.votes(0, &[(joined[0], Verdict::Invalid)])]);
     let (policy, thresholds) = (lattice_policy::Config::default(), net.validator_set.thresholds());
     let is_first =
-        |me, serial| participation::round(&policy, thresholds, net.block(serial).id, me) == 0;
+        |me, serial| participation::round(&policy, thresholds, net.block(serial).id, me, 0) == 0;
     let me = (1..150).find(|&me| joined.map(|serial| is_first(me, serial)) == [false, true, true]);
     let mut h = Harness::of(net.clone(), me.unwrap());
     for &serial in &joined[1..] {

@@ -36,14 +36,14 @@ impl Availability {
                 self.forget_if_pruned(ctx, block);
                 self.server.on_want(ctx, from, block, purpose, whole);
             }
-            Message::WantParcel { block, purpose } => {
+            Message::WantParcel { block, purpose, .. } => {
                 self.server.on_want_parcel(ctx, from, block, purpose)
             }
-            Message::Stock { header, chunks } => {
+            Message::Stock { header, run, .. } => {
                 // Its own chunk shows that the block's chain has paid for it.
                 let block = header.id();
-                if self.holds(ctx, block) && !self.server.has_parcel(&block) {
-                    match parcels::accept(ctx, from, &header, chunks) {
+                if self.holds(ctx, block) && !self.server.has_parcel(block) {
+                    match parcels::accept(ctx, from, &header, run) {
                         Some(parcel) => self.server.stock(block, &parcel),
                         None => ctx.meters.dropped("bad_parcel"),
                     }

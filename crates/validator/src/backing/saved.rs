@@ -26,6 +26,7 @@ fn is_due(state: &State, Candidate { header, .. }: &Candidate) -> bool {
     state.chain(&header.body.chain).is_some_and(|chain| {
         header.body.extends(&chain.included)
             && !chain.is_held_by_rate(&header.body, state.time_ms())
+            && !chain.awaits_turn(header.body.number)
             && state.admit_held(header, true).is_ok()
     })
 }

@@ -23,7 +23,7 @@ pub fn slack_ms(params: &lattice_protocol::Params) -> u64 {
 /// What the stages may know of the disk. Reads and writes are jobs.
 pub struct Disk {
     pub chunks: ChunkIndex,
-    /// The full pages of records.
+    /// The full pages of records, and the waivers.
     pub pages: Arc<dyn Index>,
     /// Which proofs the archive has.
     pub proofs: Coverage,

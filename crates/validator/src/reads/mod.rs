@@ -7,7 +7,7 @@ pub mod freshness;
 pub mod jobs;
 pub mod lookups;
 pub mod rebuilds;
-mod salvage;
+pub(crate) mod salvage;
 pub mod serving;
 
 use crate::{

@@ -18,7 +18,8 @@ use crate::{
     recent::Recent,
     repair::{
         jobs::RepairJob,
-        ledger::{Lack, Ledger},
+        ledger::{Lack, Ledger, signed_at},
+        may_restore,
     },
 };
 use lattice_policy::Backoff;
@@ -65,7 +66,7 @@ pub enum Outcome {
 struct Gap {
     /// The chunk's deadline.
     tick: u64,
-    /// That of its oldest record.
+    /// The least [`signed_at`] of its records.
     first_tick: u64,
     /// Two thirds have signed for it, so no denial shows that it is not owed.
     is_sure: bool,
@@ -209,8 +210,9 @@ impl Repair {
         self.gaps_seen += 1;
         // The chunk may simply be on its way.
         let (due_at, place) = (ctx.now + ctx.policy.silence_ms, self.gaps_seen);
+        let first_tick = page.map_or(record.tick, |_| signed_at(&*ctx.disk.pages, ctx.me, &record));
         let gap = self.gaps.entry(record.block).or_insert(Gap {
-            first_tick: record.tick,
+            first_tick,
             page,
             place,
             due_at,
@@ -221,7 +223,7 @@ impl Repair {
         }
         gap.is_unrecorded &= record.tick < gap.tick;
         gap.has_lapsed &= record.tick <= gap.tick;
-        gap.first_tick = gap.first_tick.min(record.tick);
+        gap.first_tick = gap.first_tick.min(first_tick);
         (gap.tick, gap.is_sure) = (gap.tick.max(record.tick), gap.is_sure || record.is_ruled);
         // The newest page that names it is the last that the floor passes.
         gap.page = gap.page.and(page).and(gap.page.max(page));
@@ -243,6 +245,7 @@ impl Repair {
         let Some(page) = self.opening.take() else { return };
         let Some(lacking) = lacking else { return self.ledger.postpone(ctx, page) };
         let lack = self.ledger.take(page, end);
+        self.waive(ctx, &lacking);
         self.helped = self
             .helped
             .saturating_sub((lack.ruled + lack.held).saturating_sub(lacking.len() as u64));
@@ -328,7 +331,7 @@ impl Repair {
     fn restore(&mut self, ctx: &mut Context) {
         let mut restoring = self.gaps.values().filter(|gap| gap.restoring).count();
         let (pages_yield, is_helped) = (self.pages_yield(ctx), ctx.now < self.helped_until);
-        while restoring < self.at_once && ctx.synced() && !self.is_disk_full {
+        while restoring < self.at_once && may_restore(ctx) && !self.is_disk_full {
             let due = self.gaps.iter_mut().filter(|(_, gap)| {
                 let yields = match gap.page {
                     None => ctx.is_overloaded() && ctx.now < gap.yields_until,
@@ -371,7 +374,7 @@ impl Repair {
 
     pub fn on_tick(&mut self, ctx: &mut Context) {
         self.ledger.on_tick(ctx);
-        if !ctx.synced() {
+        if !may_restore(ctx) {
             // A snapshot may bring blocks on trial that were never seen pending.
             self.floor = None;
             return;
@@ -389,6 +392,8 @@ impl Repair {
         self.open_a_page(ctx);
         self.settle_lists(ctx);
         self.restore(ctx);
-        self.conclude(ctx);
+        if ctx.synced() {
+            self.conclude(ctx);
+        }
     }
 }

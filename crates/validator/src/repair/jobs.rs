@@ -44,6 +44,8 @@ pub enum RepairJob {
     MarkIntact,
     /// Notes that a damaged chunk is not owed.
     WriteOff(BlockId),
+    /// Notes that this validator did not sign for these held records.
+    Waive(Vec<Record>),
 }
 
 pub enum RepairDone {
@@ -125,6 +127,9 @@ impl JobRunner {
                 RepairDone::ChunkTaken(peer, block, self.take_chunk(record, chunk).await?)
             }
             RepairJob::MarkIntact => shared.intact.set(true).await.map(|()| RepairDone::Written)?,
+            RepairJob::Waive(records) => {
+                shared.pages.waive(shared.me, &records).await.map(|()| RepairDone::Written)?
+            }
             RepairJob::WriteOff(block) => {
                 shared.intact.write_off(block).await.map(|()| RepairDone::Written)?
             }

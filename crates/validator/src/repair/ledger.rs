@@ -8,11 +8,16 @@ mod review;
 
 pub use review::{Review, Reviewed, Start};
 
-use crate::{context::Context, disk::slack_ms, repair::jobs::RepairJob, wire::Message};
+use crate::{
+    context::Context,
+    disk::{index::Index, pages::waiver_key, slack_ms},
+    repair::jobs::RepairJob,
+    wire::Message,
+};
 use lattice_net::To;
 use lattice_policy::Backoff;
 use lattice_protocol::ValidatorIndex;
-use lattice_relay::{Page, PageLink};
+use lattice_relay::{Page, PageLink, Record};
 use std::collections::BTreeMap;
 
 /// The chunks of one page that are not here, and that repair is not at.
@@ -21,7 +26,7 @@ pub struct Lack {
     pub ruled: u64,
     /// Those of held records.
     pub held: u64,
-    /// The ticks of the first of them, and of the page's last record.
+    /// The least [`signed_at`] among them, and the tick of the page's last record.
     pub oldest: u64,
     pub tick: u64,
     /// The number after the last record that was counted.
@@ -29,6 +34,12 @@ pub struct Lack {
     /// How often too few holders were found. Zero while some have not been tried.
     pub rounds: u32,
     pub due_at: u64,
+}
+
+/// The tick in which this validator may have signed for a record's block. With a waiver, that is never.
+pub fn signed_at(pages: &dyn Index, me: ValidatorIndex, record: &Record) -> u64 {
+    let is_waived = !record.is_ruled && pages.kept_until(waiver_key(me, record)).is_some();
+    if is_waived { u64::MAX } else { record.tick }
 }
 
 #[derive(Default)]
@@ -200,11 +211,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        disk::index::{ChunkIndex, Index},
-        harness::Harness,
-        jobs::Job,
-    };
+    use crate::{disk::index::ChunkIndex, harness::Harness, jobs::Job};
     use std::sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},

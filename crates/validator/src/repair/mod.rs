@@ -18,7 +18,7 @@ pub mod serving;
 use crate::{
     BlockRecord, Known, Progress, Stage,
     context::Context,
-    reads::{Reads, absence::Failure, lookups, rebuilds},
+    reads::{Reads, absence::Failure, lookups, rebuilds, salvage::is_over},
     repair::{
         chunks::{Outcome, Repair},
         help::{Asking, sweeper::Sweeper},
@@ -31,6 +31,12 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::BlockId;
 use std::collections::BTreeMap;
+
+/// Restoring signs nothing, and needs only to know what is owed. An epoch that is over knows that without a
+/// quorum, which it may never have again (bug 2849). Only with one does repair call itself done.
+fn may_restore(ctx: &Context) -> bool {
+    ctx.synced() || is_over(&ctx.finalized)
+}
 
 #[derive(Default)]
 pub struct Recovery {

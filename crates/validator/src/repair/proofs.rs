@@ -10,7 +10,7 @@ use crate::{
     BlockRecord,
     bucket::Bucket,
     context::Context,
-    repair::{jobs::RepairJob, proof_batches::ProofBatches},
+    repair::{jobs::RepairJob, may_restore, proof_batches::ProofBatches},
     wire::{Query, Series},
 };
 use std::{
@@ -69,10 +69,10 @@ impl Proofs {
     /// Gives the lookups to begin.
     pub fn on_tick(&mut self, ctx: &mut Context) -> Vec<Query> {
         let is_idle = self.walks.is_empty() && self.lasting.is_empty();
-        if is_idle && ctx.synced() && ctx.now < self.look_at {
+        if is_idle && may_restore(ctx) && ctx.now < self.look_at {
             return Vec::new();
         }
-        self.look_at = if ctx.synced() { ctx.now + IDLE_MS } else { 0 };
+        self.look_at = if may_restore(ctx) { ctx.now + IDLE_MS } else { 0 };
         let mut queries = self.want_lasting(ctx);
         queries.extend(self.want_series(ctx));
         queries
@@ -82,7 +82,7 @@ impl Proofs {
         self.lasting.retain(|_, again_at| ctx.now < *again_at);
         let mut queries = Vec::new();
         for query in ctx.disk.proofs.lacking_evidence() {
-            if ctx.synced() && !self.lasting.contains_key(&query) && self.take_place(ctx) {
+            if may_restore(ctx) && !self.lasting.contains_key(&query) && self.take_place(ctx) {
                 self.lasting.insert(query.clone(), ctx.now + ctx.policy.silence_ms);
                 queries.push(query);
             }
@@ -104,8 +104,8 @@ impl Proofs {
         if is_wanting && !std::mem::replace(&mut self.is_checking, true) {
             ctx.job(RepairJob::CheckProofs);
         }
-        self.is_batching = ctx.synced() && self.batches.on_tick(ctx, &unchecked);
-        if !ctx.synced() || !is_wanting {
+        self.is_batching = may_restore(ctx) && self.batches.on_tick(ctx, &unchecked);
+        if !may_restore(ctx) || !is_wanting {
             return Vec::new();
         }
         let steps = MOST_STEPS.div_ceil(unchecked.len().max(1) as u64);

@@ -143,7 +143,6 @@ impl Scheduler {
         let terms = slot.task.terms;
         let length_ms = put_off_ms(terms.time.ms);
         let overrun = slot.counted_ms.saturating_sub(1) / terms.time.limit_ms();
-        let due_ms = due_ms + length_ms + self.delay_ms(slot);
-        (overrun, due_ms.saturating_sub(self.lead_ms(slot)))
+        (overrun, due_ms + length_ms + self.delay_ms(slot))
     }
 }

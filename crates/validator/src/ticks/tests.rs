@@ -104,3 +104,42 @@ fn a_validator_that_runs_through_a_stall_lets_the_old_votes_lapse_before_the_clo
         assert_eq!(pass(&mut h, &mut ticker, 5000).iter().any(is_clock), number == settling);
     }
 }
+
+#[test]
+fn a_validator_says_that_it_is_busy_only_if_it_is_and_blocks_are_queued_too() {
+    for (is_overloaded, blocks) in [(true, 4), (false, 4), (true, 0)] {
+        let (mut h, mut ticker) = (Harness::new(20), Ticker::default());
+        h.net.idle(lattice_protocol::BUSY_SLOT_MS);
+        (0..blocks).for_each(|_| _ = h.net.include(&lattice_relay::testing::chain(0)));
+        h.follow();
+        let now = h.ctx.now;
+        is_overloaded.then(|| h.ctx.overload.on_sign(now));
+        let busy = (3, Attestation::Busy { slot: h.net.state.busy_slot() });
+        assert_eq!(pass(&mut h, &mut ticker, 0) == [busy], is_overloaded && blocks > 0);
+    }
+}
+
+/// Bug 2940.
+#[test]
+fn one_with_room_says_so_only_in_a_shortage_or_once_blocks_are_very_late() {
+    for (is_short, age_ms) in [(false, 0), (true, 0), (false, 10_000)] {
+        let (mut h, mut ticker) = (Harness::new(20), Ticker::default());
+        h.net.idle(lattice_protocol::BUSY_SLOT_MS);
+        let serials = [0; 4].map(|_| h.net.include(&lattice_relay::testing::chain(0)));
+        serials.into_iter().for_each(|serial| h.net.draw(serial));
+        if is_short {
+            h.net.step(&[h.net.attested(Attestation::Busy { slot: h.net.state.busy_slot() })]);
+            h.net.idle(lattice_protocol::BUSY_SLOT_MS);
+        }
+        let until_ms = h.net.state.time_ms() + age_ms;
+        while h.net.state.time_ms() < until_ms {
+            h.net.step(&[]);
+        }
+        h.follow();
+        let now = h.ctx.now;
+        h.ctx.overload.on_sign(now);
+        h.ctx.overload.has_room = true;
+        let busy = (3, Attestation::Busy { slot: h.net.state.busy_slot() });
+        assert_eq!(pass(&mut h, &mut ticker, 0) == [busy], is_short || age_ms > 0);
+    }
+}

@@ -1,6 +1,6 @@
-//! Votes for the next tick, and for the next step of the relay chain's clock.
+//! Votes for the next tick, for the next step of the relay chain's clock, and that this validator is busy.
 //!
-//! Both go by the running time since this run first saw the present value, which was final by then.
+//! The first two go by the running time since this run first saw the present value, which was final by then.
 
 use super::collectors;
 use crate::{context::Context, wire::Message};
@@ -15,6 +15,8 @@ const SETTLING_TICKS: u64 = 2 * VOTE_TICKS + 1;
 
 /// Slow ticks must not put off every step of a short retention.
 const LEAST_STALL_MS: u64 = 30_000;
+/// Under attack, few blocks await their approval for this long on machines that have room.
+const VERY_LATE_MS: u64 = 9000;
 
 #[derive(Default)]
 struct Timer {
@@ -61,14 +63,45 @@ pub(super) fn steps(grains: u64) -> impl Iterator<Item = u64> {
     BTreeSet::from_iter(rounded.map(|step| step.max(GRAINS))).into_iter().rev()
 }
 
+/// Whether this validator's overload is no reason to begin a shortage. Its own checks are not all that can be
+/// short, so it is one once a quarter of the pending blocks are very late.
+fn will_pass(ctx: &Context) -> bool {
+    let state = &ctx.finalized;
+    ctx.overload.has_room
+        && !state.is_in_shortage()
+        && 4 * state.unapproved_for(VERY_LATE_MS).count() < state.pending_count()
+}
+
 #[derive(Default)]
 pub struct Timers {
     tick: Timer,
     clock: Timer,
+    busy: Timer,
+    judged_height: u64,
 }
 
 impl Timers {
+    /// A busy validator whose network keeps up says nothing, so calm times cost no signature.
+    fn say_if_busy(&mut self, ctx: &mut Context) {
+        let state = ctx.finalized.clone();
+        let busy = Attestation::Busy { slot: state.busy_slot() };
+        if ctx.is_overloaded()
+            && ctx.validation.heeds_overload()
+            && std::mem::replace(&mut self.judged_height, state.height()) != state.height()
+            && !state.is_spent(&ctx.validator_set, &busy)
+            && state.may_be_short()
+            && !will_pass(ctx)
+        {
+            self.busy.follow(ctx, state.busy_slot());
+            if self.busy.sends == 0 {
+                ctx.meters.done("said_busy");
+            }
+            self.busy.send(ctx, "busy", [busy].into_iter());
+        }
+    }
+
     pub fn advance(&mut self, ctx: &mut Context) {
+        self.say_if_busy(ctx);
         let (params, tick, from_ms) =
             (ctx.validator_set.params(), ctx.finalized.tick(), ctx.finalized.clock_ms());
         let (tick_ms, grain_ms) = (params.tick_ms(), params.clock_step_ms().div_ceil(GRAINS));

@@ -153,6 +153,8 @@ async fn main() -> Result<()> {
     let Some(mut waits) = all.iter().enumerate().map(wait).collect::<Option<Vec<_>>>() else {
         bail!("somebody else is sending too");
     };
+    let most_in = |part: &[u128]| part.iter().max().map_or(0, |most| *most).to_string();
+    let course = Vec::from_iter(waits.chunks(10 * per_second as usize).map(most_in)).join(" ");
     waits.sort_unstable();
     let [median, p99, most] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
     let (rate, gas) =
@@ -160,5 +162,6 @@ async fn main() -> Result<()> {
     println!(
         "{kind:?}: {rate:.0} a second, {gas:.0} Mgas/s; ms to final: median {median}, p99 {p99}, most {most}"
     );
+    println!("  the most in each 10 s: {course}");
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! What a transaction costs the validators. Gas bounds neither their time nor the witness's bytes.
 //!
-//! Times are the most that the module was measured to take:
-//! `journal/decisions/rules/ethereum-node.md`.
+//! Times are the most that the module was measured to take, by `ethereum/tests/costs.mjs`.
 
 use ethrex_common::types::Transaction;
 use ethrex_crypto::{Crypto, CryptoError, NativeCrypto};
@@ -10,11 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const TRANSFER_GAS: u64 = 21_000;
 const TRANSFER_NS: u64 = 100_000;
 const NS_PER_BYTE: u64 = 8;
-/// For any opcode, and any precompile that [`Metered`] does not charge for.
-const NS_PER_GAS: u64 = 20;
+/// For all work. [`Metered`] adds to it.
+const NS_PER_GAS: u64 = 12;
 const FUEL_PER_NS: u64 = 40;
-/// P-256, and the gas that it also pays.
-const WORST_NS_PER_GAS: u64 = 340;
+/// That of `MODEXP`.
+const WORST_NS_PER_GAS: u64 = 35;
 /// The size of the largest contract, with its path, for 2,600 gas.
 const WORST_BYTES_PER_GAS: u64 = 11;
 
@@ -72,7 +71,7 @@ impl Cost {
     }
 }
 
-/// Counts the time of the precompiles that are far slower in the module than their gas says.
+/// Counts the further time of the work that is slower in the module than its gas says.
 /// Beyond its limit it does no more work, and its results are wrong.
 #[derive(Debug, Default)]
 pub struct Metered {
@@ -90,8 +89,8 @@ impl Metered {
         self.spent_ns.load(Relaxed)
     }
 
-    fn charge(&self, microseconds: usize) -> Result<(), CryptoError> {
-        self.spent_ns.fetch_add(microseconds as u64 * 1000, Relaxed);
+    fn charge(&self, ns: u64) -> Result<(), CryptoError> {
+        self.spent_ns.fetch_add(ns, Relaxed);
         let fits = self.spent_ns() <= self.limit_ns.load(Relaxed);
         fits.then_some(()).ok_or(CryptoError::VerificationFailed)
     }
@@ -99,34 +98,57 @@ impl Metered {
 
 type Word = [u8; 32];
 type Field = [u8; 48];
-type G1 = (Field, Field);
-type G2 = (Field, Field, Field, Field);
-
-macro_rules! metered {
-    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty = $microseconds:expr;)*) => {$(
-        fn $name(&self, $($argument: $kind),*) -> Result<$result, CryptoError> {
-            self.charge($microseconds)?;
-            NativeCrypto.$name($($argument),*)
-        }
-    )*};
-}
 
 impl Crypto for Metered {
-    fn secp256r1_verify(&self, hash: &Word, signature: &[u8; 64], key: &[u8; 64]) -> bool {
-        self.charge(1500).is_ok() && NativeCrypto.secp256r1_verify(hash, signature, key)
+    fn mulmod256(&self, a: &Word, b: &Word, modulus: &Word) -> Word {
+        _ = self.charge(100);
+        NativeCrypto.mulmod256(a, b, modulus)
     }
 
-    metered! {
-        bn254_g1_add(a: &[u8], b: &[u8]) -> [u8; 64] = 15;
-        bn254_g1_mul(point: &[u8], scalar: &[u8]) -> [u8; 64] = 200;
-        bn254_pairing_check(pairs: &[(&[u8], &[u8])]) -> bool = 900 + 700 * pairs.len();
-        verify_kzg_proof(z: &Word, y: &Word, commitment: &Field, proof: &Field) -> () = 3500;
-        bls12_381_g1_add(a: G1, b: G1) -> [u8; 96] = 40;
-        bls12_381_g2_add(a: G2, b: G2) -> [u8; 192] = 60;
-        bls12_381_g1_msm(pairs: &[(G1, Word)]) -> [u8; 96] = 800 * pairs.len();
-        bls12_381_g2_msm(pairs: &[(G2, Word)]) -> [u8; 192] = 1500 * pairs.len();
-        bls12_381_pairing_check(pairs: &[(G1, G2)]) -> bool = 2500 + 2200 * pairs.len();
-        bls12_381_fp_to_g1(element: &Field) -> [u8; 96] = 400;
-        bls12_381_fp2_to_g2(element: G1) -> [u8; 192] = 1600;
+    fn blake2_compress(
+        &self,
+        rounds: u32,
+        h: &mut [u64; 8],
+        m: [u64; 16],
+        t: [u64; 2],
+        last: bool,
+    ) {
+        _ = self.charge(6 * u64::from(rounds));
+        NativeCrypto.blake2_compress(rounds, h, m, t, last);
+    }
+
+    /// The work grows as its gas does (EIP-7883).
+    fn modexp(&self, base: &[u8], exponent: &[u8], modulus: &[u8]) -> Result<Vec<u8>, CryptoError> {
+        let words = base.len().max(modulus.len()).div_ceil(8) as u64;
+        let digits = &exponent[exponent.iter().take_while(|&&byte| byte == 0).count()..];
+        let steps =
+            digits.first().map_or(0, |top| 8 * (digits.len() as u64 - 1) + u64::from(top.ilog2()));
+        self.charge(if words <= 4 { 12 * 16 } else { 23 * 2 * words * words } * steps.max(1))?;
+        NativeCrypto.modexp(base, exponent, modulus)
+    }
+
+    fn bn254_g1_add(&self, a: &[u8], b: &[u8]) -> Result<[u8; 64], CryptoError> {
+        self.charge(1000)?;
+        NativeCrypto.bn254_g1_add(a, b)
+    }
+
+    fn bn254_g1_mul(&self, point: &[u8], scalar: &[u8]) -> Result<[u8; 64], CryptoError> {
+        self.charge(35_000)?;
+        NativeCrypto.bn254_g1_mul(point, scalar)
+    }
+
+    fn verify_kzg_proof(
+        &self,
+        z: &Word,
+        y: &Word,
+        commitment: &Field,
+        proof: &Field,
+    ) -> Result<(), CryptoError> {
+        self.charge(600_000)?;
+        NativeCrypto.verify_kzg_proof(z, y, commitment, proof)
+    }
+
+    fn secp256r1_verify(&self, hash: &Word, signature: &[u8; 64], key: &[u8; 64]) -> bool {
+        NativeCrypto.secp256r1_verify(hash, signature, key)
     }
 }

@@ -7,6 +7,7 @@ use lattice_protocol::{
     ApprovalCertificate, Digest, Entry, RelayBlock, Serial, ValidatorIndex, ValidatorSet, Verdict,
     decode,
 };
+use lattice_scenario::Seating;
 use lattice_validator::wire::Message;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -26,6 +27,7 @@ pub struct Witness {
     answers: BTreeMap<(ValidatorIndex, Question), Digest>,
     contradictions: BTreeMap<ValidatorIndex, Question>,
     next_serial: Serial,
+    seating: Seating,
 }
 
 impl Witness {
@@ -35,6 +37,7 @@ impl Witness {
             answers: BTreeMap::new(),
             contradictions: BTreeMap::new(),
             next_serial: 0,
+            seating: Seating::default(),
         }
     }
 
@@ -47,6 +50,7 @@ impl Witness {
                 }
                 self.next_serial += 1;
             }
+            self.seating.read(&block.header, entry);
             self.entry(entry, |_| true);
         }
     }
@@ -62,10 +66,13 @@ impl Witness {
         if lane == Lane::Duty
             && let Ok(Message::Approvals(all)) = decode(message)
         {
-            for (serial, _) in
+            for &(seat, _) in
                 all.iter().filter(|(_, approval)| approval.assignment.validator == sender)
             {
-                self.verdict(sender, *serial, Verdict::Valid);
+                // Only an included block can have another verdict.
+                if let Some(serial) = self.seating.serial_in(seat) {
+                    self.verdict(sender, serial, Verdict::Valid);
+                }
             }
         }
         if lane == Lane::Log

@@ -1,4 +1,5 @@
-//! The connections of a producer that has no link. They only count against the drill's open files.
+//! The connections of a producer that has no link. They count against the drill's open files, and are
+//! otherwise the library's own, so that a drill meets a lossy path as a gateway does.
 
 use super::http::Files;
 use futures::future::BoxFuture;
@@ -7,6 +8,7 @@ use hyper_util::{
     client::legacy::connect::{Connected, Connection},
     rt::TokioIo,
 };
+use lattice_client::{Connector, Socket};
 use std::{
     io,
     pin::Pin,
@@ -14,7 +16,6 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
     sync::SemaphorePermit,
 };
 
@@ -22,7 +23,7 @@ use tokio::{
 pub(super) struct Direct(pub &'static Files);
 
 pub(super) struct Counted {
-    socket: TcpStream,
+    socket: Socket,
     _file: SemaphorePermit<'static>,
 }
 
@@ -38,8 +39,8 @@ impl tower_service::Service<Uri> for Direct {
     fn call(&mut self, to: Uri) -> Self::Future {
         let files = self.0;
         Box::pin(async move {
-            let (socket, _file) = files.connect(&to).await?;
-            socket.set_nodelay(true)?;
+            let _file = files.take().await?;
+            let socket = Connector.call(to).await?.into_inner();
             Ok(TokioIo::new(Counted { socket, _file }))
         })
     }

@@ -41,11 +41,9 @@ impl Files {
         Self { total, free: Semaphore::new(total), rationed: AtomicU64::new(0) }
     }
 
-    /// The socket counts against these files for as long as the permit lives.
-    pub async fn connect(&self, to: &Uri) -> io::Result<(TcpStream, SemaphorePermit<'_>)> {
-        let address = to.authority().ok_or(io::ErrorKind::InvalidInput)?;
-        let file = self.free.acquire().await.map_err(io::Error::other)?;
-        Ok((TcpStream::connect(address.as_str()).await?, file))
+    /// A socket counts against these files for as long as the permit lives.
+    pub async fn take(&self) -> io::Result<SemaphorePermit<'_>> {
+        self.free.acquire().await.map_err(io::Error::other)
     }
 }
 
@@ -100,8 +98,9 @@ impl tower_service::Service<Uri> for Link {
             // TCP's handshake takes a round trip.
             let delay = link.0.place.as_ref().and_then(|it| it.delay_to_port(to.port_u16()?));
             sleep(2 * delay.unwrap_or(link.0.delay)).await;
-            let (socket, file) = FILES.connect(&to).await?;
-            let mut stream = link.attach(socket);
+            let (address, file) =
+                (to.authority().ok_or(io::ErrorKind::InvalidInput)?, FILES.take().await?);
+            let mut stream = link.attach(TcpStream::connect(address.as_str()).await?);
             stream.file = Some(file);
             Ok(TokioIo::new(stream))
         })

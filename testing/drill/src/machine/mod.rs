@@ -2,6 +2,7 @@
 
 mod meter;
 mod os;
+pub mod sampler;
 
 pub use meter::Meter;
 pub use os::{free_files, is_near_file_limit};

@@ -3,10 +3,58 @@
 use super::{LEAD_MS, blocking, clock::unix_ms, network::Network};
 use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
+use lattice_protocol::ValidatorIndex;
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const POLL: Duration = Duration::from_millis(100);
+
+/// The audit waits at most this long for the last blocks to end.
+const LONGEST_DRAIN_MS: u64 = 20_000;
+
+/// Relay blocks that are asked for together after the load. A far source takes a round trip for each.
+const FETCHED_AT_ONCE: usize = 16;
+
+/// Among many hosts each audits the whole relay chain, which takes a quarter of its validator's CPU
+/// again. So that waits until the load is over, unless a malicious producer here needs the state.
+pub fn is_put_off(net: &Network) -> bool {
+    let mut own = net.plan.chains.iter().filter(|chain| net.runs_chain(&chain.name));
+    net.layout.count() > 1 && own.all(|chain| chain.is_honest())
+}
+
+/// A validator that is sound when the load ends: this host's, or else one that few others ask.
+fn last_source(net: &Network) -> Option<ValidatorIndex> {
+    let sources = net.sources(net.plan.duration_ms);
+    sources.get(net.layout.hosts.place % sources.len().max(1)).copied()
+}
+
+async fn let_the_load_pass(net: &Network, started_ms: u64, source: ValidatorIndex) {
+    let end_ms = started_ms + net.plan.duration_ms;
+    sleep(Duration::from_millis(end_ms.saturating_sub(unix_ms()))).await;
+    let drained = async {
+        loop {
+            sleep(20 * POLL).await;
+            let chains = net.probe.chains(source).await;
+            if chains.is_ok_and(|all| all.iter().all(|it| it.included == it.finalized)) {
+                return;
+            }
+        }
+    };
+    let _ = timeout(Duration::from_millis(LONGEST_DRAIN_MS), drained).await;
+}
+
+/// Takes the blocks that `source` has by now.
+async fn catch_up(net: &Arc<Network>, source: ValidatorIndex) {
+    let next = net.ledger.lock().state().height() + 1;
+    let fetch = |height| net.probe.relay_block(source, height);
+    let mut blocks = stream::iter(next..).map(fetch).buffered(FETCHED_AT_ONCE);
+    while let Some(Ok((block, finality_certificate))) = blocks.next().await {
+        let net = net.clone();
+        if !blocking(move || net.append(&block, &finality_certificate)).await {
+            return;
+        }
+    }
+}
 
 pub async fn follow(net: Arc<Network>) {
     // The plan cannot say whom to ask before the clock starts, so ask those that run.
@@ -14,8 +62,15 @@ pub async fn follow(net: Arc<Network>) {
     let (near, far): (Vec<_>, Vec<_>) = honest.partition(|&validator| net.layout.runs(validator));
     let (mut near, mut far) = (near.iter().cycle(), far.iter().cycle());
     let mut misses = 0;
-    let mut source = None;
+    let (mut source, mut last_source) = (None, last_source(&net).filter(|_| is_put_off(&net)));
     loop {
+        if let Some(&started_ms) = net.started_ms.get()
+            && let Some(last_source) = last_source.take()
+        {
+            let_the_load_pass(&net, started_ms, last_source).await;
+            catch_up(&net, last_source).await;
+            source = Some(last_source);
+        }
         let height = net.ledger.lock().state().height() + 1;
         let block = match source {
             Some(source) => net.probe.relay_block(source, height).await.ok(),

@@ -97,5 +97,5 @@ fn launch(
             format!("--listen={listen}"),
         ],
     };
-    Ok(Launch { command, data, log })
+    Ok(Launch { command, data, log, log_filter: None })
 }

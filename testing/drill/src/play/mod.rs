@@ -20,12 +20,13 @@ pub(crate) use lattice_client::blocking;
 pub(crate) use network::Network;
 
 use crate::{
-    machine::{Meter, is_near_file_limit},
+    machine::{Meter, is_near_file_limit, sampler},
     plan::Plan,
     producer,
     record::{Cost, HostRecord, Load, RelayFacts, Sent, Settings, Testimony},
     rogue::Orders,
     scenario::Scenario,
+    timeline::{self, Steps, Timeline},
 };
 use anyhow::{Context, Result, ensure};
 use hosts::Layout;
@@ -53,6 +54,9 @@ const LEAD_MS: u64 = 1500;
 
 /// A host that starts this much after the others has made its first blocks wait by itself.
 const LATE_MS: u64 = 1000;
+
+/// The machine is watched for this long after the last block fell due.
+const LAST_WAITS_MS: u64 = 2000;
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -118,6 +122,9 @@ impl Run {
             upgrades: Arc::default(),
             next: OnceLock::new(),
         });
+        let (started_ms, duration_ms) = (stage.clock.started_ms, self.net.plan.duration_ms);
+        let watch_machine = move || sampler::watch(started_ms, duration_ms + LAST_WAITS_MS);
+        let sampling = self.fitted.logs_steps.then(|| std::thread::spawn(watch_machine));
         let strangers = async {
             if let Some(strangers) = self.scenario.strangers {
                 strangers::harass(&stage, strangers).await;
@@ -141,9 +148,16 @@ impl Run {
         }
         let epoch::Seen { log, views, checks, costs, counters, load, testimony } = seen;
         let sent = worth_recording(&stage, &log);
+        let own = BTreeSet::from_iter(sent.iter().map(|sent| timeline::subject(&sent.id)));
         let newest = stage.onwards().take(1 + log.handovers).last().unwrap_or(stage.clone());
         let rebuilds = rebuild::rebuild_all(&newest, &sent, &log).await?;
         stage.onwards().for_each(|stage| stage.net.reap());
+        let net = self.net.clone();
+        let timeline = blocking(move || {
+            let machine = sampling?.join().ok()?;
+            Some(Timeline { validators: steps(&net, started_ms, &own), ..machine })
+        });
+        let timeline = timeline.await;
         Ok(HostRecord {
             scenario: self.scenario.clone(),
             genesis: self.net.validator_set.hash(),
@@ -163,6 +177,7 @@ impl Run {
             load,
             mishaps: self.net.mishaps.lock().clone(),
             shortfall: self.net.shortfall.lock().clone(),
+            timeline,
         })
     }
 
@@ -184,6 +199,7 @@ impl Run {
             self.net.handicap(format!("host {place} was {late_ms} ms late for the start"));
         }
         Orders::start_clock(&self.net.site.root, started_ms)?;
+        self.net.started_ms.get_or_init(|| started_ms);
         Ok(Clock::starting_at(started_ms))
     }
 
@@ -253,7 +269,9 @@ async fn produce(stage: &Arc<Stage>) -> u64 {
         while clock.now_ms() < calm_since_ms + u64::from(calm_ms) {
             let is_busy = |stage: Arc<Stage>| {
                 let state = stage.net.ledger.lock().state().clone();
-                state.pending().next().is_some() || !state.is_settled()
+                let is_behind = follow::is_put_off(&stage.net)
+                    && state.time_ms() < clock.started_ms + net.plan.duration_ms;
+                is_behind || state.pending().next().is_some() || !state.is_settled()
             };
             if stage.onwards().any(is_busy) || stage.onwards().count() <= net.plan.turnovers.len() {
                 calm_since_ms = clock.now_ms();
@@ -290,7 +308,12 @@ async fn measure(stage: &Stage, mut meter: Meter) -> (Vec<Cost>, Vec<Load>) {
             let finals = stage.sent.lock().values().filter(|sent| sent.final_ms.is_some()).count();
             let state = stage.net.ledger.lock().state().clone();
             let (height, pending) = (state.height(), state.pending().count());
-            tracing::info!("{second:>4} s: height {height}, {finals} final, {pending} pending");
+            match follow::is_put_off(&stage.net) {
+                true => tracing::info!("{second:>4} s: {finals} final"),
+                false => tracing::info!(
+                    "{second:>4} s: height {height}, {finals} final, {pending} pending"
+                ),
+            }
         }
     }
     let net = stage.net.clone();
@@ -307,6 +330,15 @@ fn worth_recording(stage: &Stage, log: &RelayFacts) -> Vec<Sent> {
             || included.contains(&sent.id)
     };
     stage.sent.lock().values().filter(matters).cloned().collect()
+}
+
+fn steps(net: &Network, started_ms: u64, own: &BTreeSet<timeline::Subject>) -> Vec<Steps> {
+    let blocks = net.plan.chains.iter().map(|chain| chain.turns.len()).sum();
+    let read = |launch: &machine::Launch| {
+        let log = std::fs::read(&launch.log).unwrap_or_default();
+        Steps::read(&String::from_utf8_lossy(&log), started_ms, blocks, own)
+    };
+    net.honest().map(|validator| read(&net.fleet.launches[&validator])).collect()
 }
 
 /// Two votes of one view go to the same collectors, so each host can read its own tapes alone.

@@ -5,11 +5,13 @@ mod page;
 mod plot;
 mod score;
 mod summary;
+mod times;
 mod traffic;
 
 pub use classes::Class;
 pub use page::page;
 pub use plot::plot;
+pub use times::Times;
 pub use traffic::{Flow, Traffic};
 
 use crate::record::Settings;
@@ -44,6 +46,8 @@ pub struct Report {
     pub service: Service,
     /// The wait, from one stage to the next.
     pub stages_s: Vec<Stage>,
+    /// By the validators' own clocks, if they logged their steps.
+    pub times: Option<Times>,
     /// The longest recovery from a fault that was undone.
     pub recover_s: Option<Figure>,
     pub fetch_s: Percentiles,

@@ -38,6 +38,7 @@ impl fmt::Display for Report {
         for (label, text) in rows.into_iter().flatten() {
             writeln!(f, "  {label:<10}{text}")?;
         }
+        self.times.iter().try_for_each(|times| times.fmt(f))?;
         for spot in &self.unchecked {
             writeln!(f, "  UNCHECKED {spot}")?;
         }

@@ -171,5 +171,6 @@ pub fn record() -> HostRecord {
         load: Vec::new(),
         mishaps: Vec::new(),
         shortfall: Default::default(),
+        timeline: None,
     }
 }

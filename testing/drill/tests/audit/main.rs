@@ -301,8 +301,12 @@ fn the_ledger_takes_only_what_a_quorum_sealed() {
 
 #[test]
 fn the_witness_notices_contradictions_and_nothing_else() {
-    let net = Log::new().net;
-    let mut witness = Witness::new(net.validator_set.clone());
+    let log = Log::new();
+    let (net, mut witness) = (&log.net, Witness::new(log.net.validator_set.clone()));
+    // An approval names a seat, which only the relay chain ties to a serial.
+    let mut candidate = net.candidate(net.header(&lattice_relay::testing::chain(0), 0));
+    candidate.backings = [8, 9].map(|backer| net.backing(backer, candidate.header.body.id()));
+    witness.see(&log.propose(vec![lattice_protocol::Entry::Candidate(Box::new(candidate))]));
     let [a, b] = [1, 2].map(|byte| Some(Digest([byte; 32])));
     let votes = [
         (0, [(Kind::Notarize, a), (Kind::Nullify, None)]),

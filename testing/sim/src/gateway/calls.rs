@@ -9,7 +9,7 @@ use lattice_producer::{
     Event,
     deliver::{Call, Outcome, Request},
 };
-use lattice_protocol::{Candidate, Entry, QuickProof, SignedHeader, ValidatorIndex};
+use lattice_protocol::{Candidate, Entry, QuickProof, ValidatorIndex};
 use lattice_relay::{Rejection, Standing};
 use lattice_validator::{Declined, HandIn};
 use std::{pin::pin, time::Duration};
@@ -31,7 +31,6 @@ impl Edge {
                     .unwrap_or(bundle);
                 Some(self.hand_in(home, call, HandIn { header, backers: team, bundle }).await)
             }
-            Request::Room(header) => Some(self.ask_for_room(home, call.to, &header).await),
             Request::Offer(candidate) => {
                 self.offer(home, call.to, candidate).await.map(Outcome::Spurned)
             }
@@ -51,19 +50,6 @@ impl Edge {
         home.site.checker.proven(call.block, &proof);
         self.one_way().await;
         Some(proof)
-    }
-
-    async fn ask_for_room(
-        &self,
-        home: &Producer,
-        backer: ValidatorIndex,
-        header: &SignedHeader,
-    ) -> Outcome {
-        self.one_way().await;
-        let refusal = home.site.handle(backer).and_then(|handle| handle.may_hand_in(header).err());
-        let lie = home.is_censor(backer).then(|| Code::Busy.because("it lies"));
-        self.one_way().await;
-        Outcome::Room(lie.or(refusal.map(declined)))
     }
 
     async fn hand_in(&self, home: &Producer, call: Call, hand_in: HandIn) -> Outcome {
@@ -111,7 +97,13 @@ impl Edge {
             if choice == Some(lies.len()) {
                 return std::future::pending().await;
             }
-            let arrived = self.upload(home, backer, hand_in.bundle.len(), is_warm).await;
+            let seat = async {
+                self.one_way().await;
+                let handle = site.handle(backer).filter(|_| !home.is_censor(backer));
+                handle.inspect(|handle| handle.ask_for_seat(&hand_in.header));
+            };
+            let upload = self.upload(home, backer, hand_in.bundle.len(), is_warm);
+            let (arrived, ()) = futures::join!(upload, seat);
             let handle = site.handle(backer).filter(|_| arrived).ok_or(None)?;
             site.checker.received(call.block);
             across(handle.hand_in(hand_in)).await.map_err(refusal)

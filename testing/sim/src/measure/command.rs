@@ -217,7 +217,11 @@ impl Scripted {
             set(&mut setup.policy, assignment).map_err(|why| format!("{assignment}: {why}"))?;
         }
         let unasked = if is_large { departures::LARGE_RUNS_SCALE } else { 1 };
-        setup.scale_bundles(self.scale.map_or(unasked, NonZeroU32::get));
+        let scale = self.scale.map_or(unasked, NonZeroU32::get);
+        setup.scale_bundles(scale);
+        // Tests keep the impatient collectors with which their limits were set.
+        let bytes_per_ms = &mut setup.policy.check_bytes_per_ms;
+        *bytes_per_ms = bytes_per_ms.div_ceil(scale.into());
         Ok(())
     }
 }

@@ -165,6 +165,14 @@ impl Yard {
         reply
     }
 
+    /// Whether it is dropped, and the relay chain bears out that an order has ended its rules. Only a rival
+    /// can then end it, which the manual tells its team to post.
+    fn has_lost_its_rules(&self, BlockStatus { stage, header, .. }: &BlockStatus) -> bool {
+        let chain = self.producer.site.state().and_then(|it| it.chain(&header.chain).cloned());
+        *stage == lattice_client::wire::Stage::Dropped
+            && chain.is_some_and(|it| it.rules_of(header).hash != header.rules)
+    }
+
     /// Each gateway must end all that it has accepted, and the relay chain bear it out.
     async fn see_all_end(&self) {
         let end_ms = self.now_ms() + ENDING_MS;
@@ -175,7 +183,9 @@ impl Yard {
                 let Some(status) = self.in_time(self.gateways[at].status(id)).await else {
                     continue;
                 };
-                let is_given_up = |it: &BlockStatus| it.stage.is_dead() && it.lost_to.is_none();
+                let is_given_up = |it: &BlockStatus| {
+                    (it.stage.is_dead() || self.has_lost_its_rules(it)) && it.lost_to.is_none()
+                };
                 if status.as_ref().is_some_and(is_given_up) && self.now_ms() >= replace_ms {
                     replace_ms = self.now_ms() + PATIENCE_MS;
                     strangers::replace(self, at).await;

@@ -136,37 +136,48 @@ fn a_holder_signs_for_no_chunk_on_answers_from_before_a_step() {
     .unwrap();
 }
 
-#[test]
-fn a_backer_that_keeps_waking_late_cuts_a_chains_credit() {
+/// Whether some validator says that it is busy, once this has befallen one and a queue of blocks comes.
+fn says_busy_after(trouble: impl AsyncFn(&mut World)) -> bool {
+    let mut has_said = false;
     simulate(&Setup::new(3, 4), async |world| {
         world.run_heights(1).await;
+        trouble(world).await;
         let producer = world.producers[0].clone();
-        let second = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
-        for is_taken in [true, false] {
-            pause(world, 300).await;
-            assert_eq!(world.handle(0).unwrap().may_hand_in(&second.header).is_ok(), is_taken);
-        }
+        let first = producer.make(producer.tip(), None);
+        producer.hand_in(&first);
+        producer.hand_in(&producer.make(first.header.body.tip(), None));
+        world.run_for(5000).await;
+        has_said = world.counts().get("done:said_busy") > 0;
     })
     .unwrap();
+    has_said
+}
+
+#[test]
+fn a_validator_that_keeps_waking_late_says_that_it_is_busy() {
+    for (pauses, is_busy) in [(1, false), (3, true)] {
+        let trouble = async |world: &mut World| {
+            for _ in 0..pauses {
+                pause(world, 300).await;
+            }
+        };
+        assert_eq!(says_busy_after(trouble), is_busy);
+    }
 }
 
 /// Under load something wakes the event loop all the time, so no two wakings are far apart.
 #[test]
-fn a_backer_whose_ticks_are_late_cuts_a_chains_credit_although_requests_keep_waking_it() {
-    simulate(&Setup::new(3, 4), async |world| {
-        world.run_heights(1).await;
-        let (producer, backer) = (world.producers[0].clone(), world.handle(0).unwrap());
-        let second = producer.make(producer.make(producer.tip(), None).header.body.tip(), None);
-        for _ in 0..5 {
+fn so_does_one_whose_ticks_are_late_although_requests_keep_waking_it() {
+    assert!(says_busy_after(async |world| {
+        let backer = world.handle(0).unwrap();
+        for _ in 0..8 {
             world.run_for(70).await;
             backer.checks_begun().await;
             world.machine(0).pause();
             world.run_for(120).await;
             world.machine(0).resume();
         }
-        assert!(backer.may_hand_in(&second.header).is_err());
-    })
-    .unwrap();
+    }));
 }
 
 #[test]

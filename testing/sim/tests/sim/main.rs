@@ -40,6 +40,7 @@ mod restarts;
 mod retention;
 mod scripted;
 mod search;
+mod seats;
 mod seeds;
 mod settling;
 mod shortages;

@@ -34,7 +34,7 @@ fn backers_whose_workers_are_behind_still_finish_blocks() {
 
 /// Hand-ins that were refused for any of the limits on load.
 fn refused(world: &World) -> u64 {
-    let limits = ["credit", "pace", "queue", "room", "rate"];
+    let limits = ["credit", "shortage", "queue", "room", "rate"];
     limits.iter().map(|limit| world.counts().get(&format!("dropped:hand_in_{limit}"))).sum()
 }
 
@@ -113,10 +113,10 @@ fn assert_prompt_and_fair(figures: &Figures) {
 
 #[test]
 #[ignore = "slow"]
-fn when_approval_is_the_bottleneck_the_cut_credits_keep_accepted_waits_short() {
+fn when_approval_is_the_bottleneck_a_shortage_keeps_accepted_waits_short() {
     let figures = overload(25, 400, |setup| setup.policy.backing_queue_ms = 1 << 40);
     assert_prompt_and_fair(&figures);
-    assert!(figures.counts.get("dropped:hand_in_pace") > 0);
+    assert!(figures.counts.get("done:said_busy") > 0);
 }
 
 #[test]
@@ -143,11 +143,11 @@ fn slow_down(factor: f64) -> u32 {
     let mut setup = Script::parse(&script).unwrap().plan(500, 1).unwrap().setup;
     setup.quick = true;
     simulate(&setup, async |world| {
-        let paced = |world: &World| world.counts().get("dropped:hand_in_pace");
+        let is_short = |world: &World| world.checker().state().is_in_shortage();
         world.run_heights(3).await;
         world.produce();
         world.run_for(20_000).await;
-        assert_eq!(refused(world), 0);
+        assert!(refused(world) == 0 && !is_short(world));
         world.machines.iter().for_each(|machine| machine.set_check_factor(factor));
         let began_ms = world.now_ms();
         world.run_for(120_000).await;
@@ -169,12 +169,12 @@ fn slow_down(factor: f64) -> u32 {
         assert!(shares.iter().all(|&share| share <= 2 * mean));
         least = 100 * shares.iter().min().unwrap() / mean;
 
-        let mut counts = vec![paced(world)];
+        let mut short = vec![is_short(world)];
         for _ in 0..30 {
             world.run_for(1000).await;
-            counts.push(paced(world));
+            short.push(is_short(world));
         }
-        assert!(counts[0] > 0 && counts[15] == counts[30], "{counts:?}");
+        assert!(short[0] && !short[15..].contains(&true), "{short:?}");
     })
     .unwrap();
     least

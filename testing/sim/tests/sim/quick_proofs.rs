@@ -68,14 +68,14 @@ async fn ask(world: &mut World, id: BlockId, signers: &[ValidatorIndex]) {
     let block = |world: &World| state(world, LIAR).pending_block(&id).cloned().unwrap();
     world.expect("it is drawn", 5000, |it| block(it).draw().is_some()).await;
     let (set, block) = (world.validator_set(), block(world));
-    let (mut loose, mut assignments) = (LooseApprovals::new(block.serial, id), Vec::new());
+    let (mut loose, mut assignments) = (LooseApprovals::new(id), Vec::new());
     for backer in BACKERS {
         let keys = &world.machines[usize::from(backer)].keys;
         let assignment = Tickets::new(set.clone(), keys, backer).assignment(&block.draw().unwrap());
         loose.add(backer, &Approval::new(set, keys, &id, assignment.clone()));
         assignments.push(assignment);
     }
-    let approvals = loose.sum(set, &BACKERS.into_iter().collect()).unwrap();
+    let approvals = loose.sum(set, block.serial, &BACKERS.into_iter().collect()).unwrap();
     let bytes = encode(&Message::AskQuickVote(ApprovalCertificate { approvals, assignments }));
     for &to in signers {
         let (from, bytes) = (block.backers[0], bytes.clone().into());
@@ -208,6 +208,57 @@ fn an_accusation_that_was_only_voted_for_stops_the_proof() {
         world.net().release();
         expect_final(world, id, 20_000).await;
         assert!(!world.checker().is_provable(id));
+    })
+    .unwrap();
+}
+
+/// The liar shows its accusation only in its own proposal, lets that view be skipped, and is gone.
+#[test]
+fn an_accusation_in_a_skipped_view_is_passed_on_and_disables_its_accuser() {
+    use lattice_consensus::wire::{About, ConsensusMessage, EngineMessage, Kind};
+    simulate(&seven(), async |world| {
+        world.run_heights(3).await;
+        lose_approvals(world);
+        let (id, serial) = include(world, 0, 100).await;
+        let shown = Arc::new(Mutex::new(None));
+        let seen = shown.clone();
+        world.net().surrender(move |packet| {
+            let about = match EngineMessage::decode(&packet.bytes) {
+                Some(EngineMessage::Vote { vote, .. }) => About::read(&vote),
+                _ => None,
+            };
+            let is_lost = match packet.lane {
+                Lane::Log => match ConsensusMessage::decode(&packet.bytes) {
+                    Some(ConsensusMessage::Entries(_)) => packet.from == LIAR,
+                    _ => false,
+                },
+                Lane::Engine => about.is_some_and(|it| {
+                    it.kind == Kind::Notarize
+                        && packet.from != LIAR
+                        && *seen.lock() == Some(it.view)
+                }),
+                Lane::Duty => matches!(decode(&packet.bytes), Ok(Message::Approvals(_))),
+                Lane::Bulk => false,
+            };
+            if is_lost { Fate::Lose } else { Fate::Deliver }
+        });
+        let seen = shown.clone();
+        world.net().tap(move |from, lane, bytes| {
+            if let (LIAR, Lane::Log, Some(ConsensusMessage::Block(block))) =
+                (from, lane, ConsensusMessage::decode(bytes))
+                && let Ok(block) = decode::<lattice_protocol::RelayBlock>(&block)
+                && block.entries.iter().any(|entry| matches!(entry, Entry::Votes(_)))
+            {
+                seen.lock().get_or_insert(block.header.view);
+            }
+        });
+        accuse(world, serial);
+        let has_seen = |it: &World| it.handle(1).unwrap().consensus().has_seen_accused(&id);
+        world.expect("it is shown", 15_000, has_seen).await;
+        assert!(shown.lock().is_some());
+        world.machine(LIAR).kill();
+        world.expect("its accuser is disabled", 20_000, |it| state(it, 1).is_disabled(LIAR)).await;
+        expect_final(world, id, 20_000).await;
     })
     .unwrap();
 }

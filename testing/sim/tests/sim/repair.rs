@@ -326,11 +326,20 @@ fn endless_blocks_that_were_never_saved_do_not_hold_repair_up() {
     .unwrap();
 }
 
+enum Start {
+    SameDisk,
+    CopyFromBefore,
+    NewDisk,
+}
+
 /// The block was never saved. One holder is honest, and the other tells those who lack it nothing.
-fn ends_beside_a_silent_liar(fault: fn(&mut World), ms: u64) -> bool {
+fn ends_beside_a_silent_liar(start: Start, ms: u64) -> bool {
     let mut has_ended = false;
     simulate(&Setup::new(21, 4), async |world| {
         world.run_heights(1).await;
+        world.expect("its start is over", 60_000, is_done).await;
+        world.run_for(12_000).await;
+        let copy = world.machine(VICTIM).disk.copy();
         let _ = forge(world, |from, to, message| match (from, to, message) {
             (1, 2 | VICTIM, _) => Forgery::Loss,
             (_, 2 | VICTIM, Message::ChunkDelivery(_) | Message::Whole { .. }) => Forgery::Loss,
@@ -343,31 +352,34 @@ fn ends_beside_a_silent_liar(fault: fn(&mut World), ms: u64) -> bool {
         // It forgets the bundle.
         world.machine(0).kill();
         world.machine(0).start();
-        world.run_for(10_000).await;
-        fault(world);
+        world.run_for(70_000).await;
+        world.machine(VICTIM).kill();
+        match start {
+            Start::SameDisk => {}
+            Start::CopyFromBefore => world.machine(VICTIM).disk.restore(&copy),
+            Start::NewDisk => world.machine(VICTIM).disk.wipe(),
+        }
+        world.machine(VICTIM).start();
         world.run_for(ms).await;
         assert!(is_idle(world) && world.handle(VICTIM).unwrap().status().repair.unsure == 1);
         has_ended = is_done(world);
         world.net().release();
-        world.expect("the doubt ends once the silent one answers", 120_000, is_done).await;
-        world.require(world.holds(VICTIM, &truth), "it has the chunk");
+        let is_back = |world: &World| is_done(world) && world.holds(VICTIM, &truth);
+        world.expect("the doubt ends once the silent one answers", 120_000, is_back).await;
     })
     .unwrap();
     has_ended
 }
 
-/// Bug 1009. It hears just what an old copy hears of a saved block whose other holder is slow.
+/// Bugs 90 and 1009. They hear just what they would of a saved block whose other holder is slow.
 #[test]
-fn a_silent_holder_keeps_a_restarted_validator_in_doubt_until_it_answers() {
-    let restart = |world: &mut World| {
-        world.machine(VICTIM).kill();
-        world.machine(VICTIM).start();
-    };
-    assert!(!ends_beside_a_silent_liar(restart, 60_000));
+fn a_silent_holder_keeps_an_old_copy_and_a_new_disk_in_doubt_until_it_answers() {
+    assert!(!ends_beside_a_silent_liar(Start::CopyFromBefore, 60_000));
+    assert!(!ends_beside_a_silent_liar(Start::NewDisk, 120_000));
 }
 
+/// Bug 90.
 #[test]
-#[should_panic(expected = "it stays in doubt")] // Open bug 90.
-fn a_silent_liar_and_a_half_spread_block_do_not_keep_a_new_disk_in_doubt() {
-    assert!(ends_beside_a_silent_liar(wipe, 120_000), "it stays in doubt");
+fn a_restart_forgets_no_half_spread_block_that_the_validator_never_signed_for() {
+    assert!(ends_beside_a_silent_liar(Start::SameDisk, 60_000), "it stays in doubt");
 }

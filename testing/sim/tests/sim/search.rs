@@ -41,7 +41,8 @@ fn every_kind_can_be_invented_and_each_of_its_numbers_set_to_an_edge() {
                 let bytes = field.encode();
                 let lane = kind.lane(&bytes);
                 // A header whose lines are both zero is an old one, which has another encoding.
-                if holding == Some("Lined") && matches!(edge, Edge::Zero) {
+                let [own, plain] = [holding, None].map(|it| kind.invent(it, &heard).encode());
+                if holding == Some("Lined") && own != plain && matches!(edge, Edge::Zero) {
                     assert!(!decodes(lane, &bytes), "{}", kind.name);
                     continue;
                 }

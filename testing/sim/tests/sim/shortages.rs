@@ -124,3 +124,28 @@ fn a_first_burst_ends_within_a_minute_of_its_acceptance_with_far_too_little_link
     );
     assert_eq!(misses(&text, 1000, |setup| setup.scale_bundles(32)), "");
 }
+
+/// A scenario of `experiments/lax-backers`, with one worker for each validator.
+fn with_one_worker(text: &str) -> Figures {
+    let mut plan = Script::parse(text).unwrap().plan(500, 1).unwrap();
+    plan.setup.quick = true;
+    measure(&plan).unwrap()
+}
+
+/// Bug 2940. It takes 21 of the 40, and 13 are liars.
+#[test]
+#[ignore = "long"]
+fn a_flood_of_disputes_begins_no_shortage_on_machines_with_room() {
+    let figures = with_one_worker(include_str!("../../../../experiments/lax-backers/flood.toml"));
+    assert_eq!(figures.counts.get("relay:upheld"), 13);
+    assert!(figures.counts.get("done:said_busy") < 21 - 13, "{figures}");
+}
+
+/// With the first cure of bug 2940, a block waited for 61 s.
+#[test]
+#[ignore = "long"]
+fn a_flood_of_disputes_hides_no_true_shortage() {
+    let text = include_str!("../../../../experiments/lax-backers/overload-and-flood.toml");
+    let figures = with_one_worker(text);
+    assert!(*figures.accepted_ms().last().unwrap() < 25_000, "{figures}");
+}

@@ -30,6 +30,9 @@ pub struct Follows {
     /// Let over a third leave at once. Old bundles and proofs are lost unless they keep running for two days
     #[arg(long, requires = "genesis")]
     trust_leavers: bool,
+    /// All operators use `lattice run`, so the epochs share the ports on their cards
+    #[arg(long, requires = "genesis")]
+    keep_ports: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -86,7 +89,8 @@ impl Follows {
             Pardoned::Key(key) => old.index_of(key),
         });
         let indices = Vec::from_iter(indices);
-        Following::new(old, &client.running_before().await, cards, &replaced, &indices)
+        let earlier = if self.keep_ports { None } else { Some(client.running_before().await) };
+        Following::new(old, earlier.as_deref(), cards, &replaced, &indices)
     }
 }
 

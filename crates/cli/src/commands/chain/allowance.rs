@@ -78,7 +78,7 @@ impl SetLimits {
             "--from needs --fuel, --memory, --bundle-bytes or --cpu-ms; all else changes at once"
         );
         self.network.run(async |client, output| {
-            let now = client.certain_chain(&chain).await?;
+            let now = client.by_rulings().certain_chain(&chain).await?;
             let first = now.rules_at(from_number.unwrap_or(now.included.number + 1)).terms();
             if (changes.names_terms() || self.preview.dry_run)
                 && !self.preview.announce(changes.applied_to_terms(first), output)?
@@ -110,7 +110,7 @@ impl Suspension {
     pub fn run(self, suspended: bool) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
-            let now = client.certain_chain(&self.name).await?;
+            let now = client.by_rulings().certain_chain(&self.name).await?;
             let sequence = now.registrar_sequence;
             let chain_update = ChainUpdate::SetSuspended { chain: self.name, sequence, suspended };
             show(&carry_out(client, &key, chain_update, now.chain_updates()).await?, output)

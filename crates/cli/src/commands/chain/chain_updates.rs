@@ -96,7 +96,7 @@ impl Register {
                 Sending::new(client, &key, &order).try_only(Basis::new(0)).await?;
                 return Preview { dry_run: true }.announce(terms, output).map(drop);
             }
-            let mut chain = match client.certain_chain(&self.name).await {
+            let mut chain = match client.by_rulings().certain_chain(&self.name).await {
                 // An earlier run was cut short during the upload.
                 Ok(chain) if bytes > PART_BYTES && is_registered(&registration, &chain) => chain,
                 Ok(_) => bail!("a chain named {} is registered already", self.name),
@@ -135,7 +135,7 @@ impl Producers {
     pub fn run(self) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
-            let now = client.certain_chain(&self.name).await?;
+            let now = client.by_rulings().certain_chain(&self.name).await?;
             let sequence = now.sequence;
             let chain_update =
                 ChainUpdate::SetProducers { chain: self.name, sequence, producers: self.producers };
@@ -169,7 +169,7 @@ impl Upgrade {
     pub fn run(self) -> anyhow::Result<()> {
         let key = SigningKey::new(&secrets::read(&self.key)?);
         self.network.run(async |client, output| {
-            let now = client.certain_chain(&self.name).await?;
+            let now = client.by_rulings().certain_chain(&self.name).await?;
             // The last rules have the newest limits, which may not have started yet.
             let usual = now.rules_at(u64::MAX).limits.capped(now.allowance.limits);
             let rules = self.limits.rules(&self.rules, usual)?;

@@ -87,6 +87,9 @@ fn show(chain: &ChainInfo, output: Output) -> anyhow::Result<()> {
     } else if chain.granted_ms > 0 {
         writeln!(text, "  lent      {} ms of its reservation", chain.granted_ms)?;
     }
+    if let Some(through) = chain.granted_through {
+        writeln!(text, "  shortage  blocks after {through} wait for its next turn")?;
+    }
     write!(text, "  backers   {:?}", chain.backers)?;
     output.print(chain, text)
 }

@@ -22,6 +22,8 @@ const FILES: &[(&str, &str)] = &from_chains![
     "template/src/lib.rs",
     "rules-sdk/Cargo.toml",
     "rules-sdk/src/crypto.rs",
+    "rules-sdk/src/curves.rs",
+    "rules-sdk/src/curves_native.rs",
     "rules-sdk/src/guest.rs",
     "rules-sdk/src/lib.rs",
     "rules-sdk/src/mail.rs",

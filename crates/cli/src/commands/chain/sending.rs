@@ -98,7 +98,7 @@ impl<'a> Sending<'a> {
         let is_unknown = |error: Error| error.code() == Some(Code::UnknownChain);
         self.date().await.is_ok()
             && self.order == rejected
-            && self.client.certain_chain(rejected.chain()).await.is_err_and(is_unknown)
+            && self.client.by_rulings().certain_chain(rejected.chain()).await.is_err_and(is_unknown)
     }
 
     async fn call_off(&mut self, rejection: Error) -> anyhow::Result<()> {
@@ -111,7 +111,9 @@ impl<'a> Sending<'a> {
                  has changed this chain again",
             ));
         }
-        let Ok(now) = self.client.certain_chain(self.order.chain()).await else { return Ok(()) };
+        let Ok(now) = self.client.by_rulings().certain_chain(self.order.chain()).await else {
+            return Ok(());
+        };
         // Only an order with this sequence number could change what these repeat.
         let (chain, suspended, producers) = (now.name, now.suspended, now.producers);
         let idle = if self.order.is_registrars() {

@@ -2,7 +2,6 @@
 //! the command can be cut short anywhere and run again.
 
 use super::{
-    endorse::Endorser,
     home,
     request::{LAPSED, Request},
 };
@@ -21,6 +20,7 @@ use lattice_node::{
     keyfile, logs, note_of_endorsing, read_genesis, read_predecessor,
 };
 use lattice_protocol::{Digest, Seed, ValidatorSet};
+use lattice_service::{Endorser, Layout};
 use std::{
     fs, io,
     net::TcpListener,
@@ -40,7 +40,7 @@ pub struct Join {
     config: Option<PathBuf>,
     /// The key file behind your card, if that is a new key
     #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    pub(super) key: Option<PathBuf>,
     /// The shared folder
     #[arg(long, value_name = "DIR")]
     folder: PathBuf,
@@ -75,6 +75,10 @@ impl Join {
         let follows =
             follows.context("that plan founds a new network; use `lattice ceremony attend`")?;
         self.sockets.behind_a_proxy = follows.default_api();
+        let layout = self.config.as_deref().map(Layout::around).transpose()?;
+        if let Some(layout) = layout.filter(Layout::is_served) {
+            return self.hand_to_service(&plan, &layout);
+        }
         let former = self.config.as_deref().map(Config::load).transpose()?;
         let old = former.as_ref().map(|config| read_predecessor(&config.genesis)).transpose()?;
         ensure!(
@@ -89,12 +93,7 @@ impl Join {
             Some(former) => secrets::unlock_seed(&former)?.0.identity(),
             None => seed.identity(),
         };
-        let spare = plan.thresholds().size() - plan.thresholds().quorum();
-        let absences = self.absent.unwrap_or(plan.thresholds().size() as u16 / 10);
-        ensure!(
-            usize::from(absences) <= spare,
-            "the new epoch stops if more than {spare} are absent"
-        );
+        let absences = self.absences(&plan)?;
 
         let name = format!("epoch-{}-{:.8}", follows.epoch, self.plan.to_string());
         let home = match (&self.home, &former_key) {
@@ -151,6 +150,16 @@ impl Join {
             Runtime::new()?.block_on(request.withdraw());
         }
         served
+    }
+
+    pub(super) fn absences(&self, plan: &Plan) -> anyhow::Result<u16> {
+        let spare = plan.thresholds().size() - plan.thresholds().quorum();
+        let absences = self.absent.unwrap_or(plan.thresholds().size() as u16 / 10);
+        ensure!(
+            usize::from(absences) <= spare,
+            "the new epoch stops if more than {spare} are absent"
+        );
+        Ok(absences)
     }
 
     fn load(&self, path: &Path) -> anyhow::Result<Config> {
@@ -229,7 +238,7 @@ impl Join {
         lattice_node::run_as(config, identity, Box::new(()))
     }
 
-    fn attend(
+    pub(super) fn attend(
         &self,
         plan: &Plan,
         (seed, passphrase): (&Seed, Option<&str>),
@@ -268,7 +277,7 @@ impl Join {
         Ok(charter)
     }
 
-    fn watch(&self, plan: &Plan) -> anyhow::Result<Outcome> {
+    pub(super) fn watch(&self, plan: &Plan) -> anyhow::Result<Outcome> {
         eprintln!(
             "your key is not in the plan, so this only endorses it once its ceremony has ended"
         );
@@ -327,7 +336,7 @@ fn once_free<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// Two runs would both wait for the adoption, and the later would undo what the first has founded.
-fn lock(home: &Path) -> anyhow::Result<fs::File> {
+pub(super) fn lock(home: &Path) -> anyhow::Result<fs::File> {
     let shown = home.display();
     files::make_folder(home)
         .with_context(|| format!("cannot make {shown}; give another --home"))?;
@@ -337,7 +346,7 @@ fn lock(home: &Path) -> anyhow::Result<fs::File> {
     Ok(folder)
 }
 
-fn charter_of(outcome: Outcome, absences: u16) -> anyhow::Result<Arc<ValidatorSet>> {
+pub(super) fn charter_of(outcome: Outcome, absences: u16) -> anyhow::Result<Arc<ValidatorSet>> {
     let missed = &outcome.revealed;
     ensure!(
         missed.len() <= absences.into(),

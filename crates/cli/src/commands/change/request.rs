@@ -1,11 +1,11 @@
 //! What an operator asks of the present epoch, from its endorsement until the closing.
 
-use super::endorse::{Endorser, Phase};
 use anyhow::{Context, anyhow};
 use lattice_client::Client;
 use lattice_node::logs;
 use lattice_protocol::{ChangeInfo, Digest, PhaseInfo, Proposal, ValidatorSet};
 use lattice_relay::State;
+use lattice_service::{Endorser, Phase, fit};
 use std::{fs, os::unix::process::CommandExt, path::PathBuf, sync::Arc, time::Duration};
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ impl Request {
     /// Endorses the charter, unless the chains are known not to fit it.
     pub async fn propose(&self, charter: &ValidatorSet) -> anyhow::Result<()> {
         if self.endorser.is_some() && !self.has_endorsed {
-            super::fit::check(&self.old, charter).await?;
+            fit::check(&self.old, charter).await?;
         }
         self.endorse().await
     }
@@ -116,10 +116,8 @@ impl Request {
         if !tokio::select!(it = lapse => it, it = rival => it, it = closing => it)
             || new.is_linked()
         {
-            let path = config.display();
-            return println!(
-                "the old epoch has closed; from now on `lattice validator --config {path}` will do"
-            );
+            let home = lattice_files::folder_of(&config).display();
+            return println!("the old epoch has closed; from now on `lattice run {home}` will do");
         }
         eprintln!("the adoption has lapsed; another follows if the endorsements stand");
         logs::flush();

@@ -11,8 +11,7 @@ use serde_json::json;
 pub struct Status {
     #[command(flatten)]
     network: Network,
-    /// Write the newest epoch's genesis for clients, verified. An older one finds the network only until
-    /// its validators retire
+    /// Write the newest epoch's genesis for clients, verified
     #[arg(long, value_name = "FILE")]
     save: Option<std::path::PathBuf>,
 }
@@ -56,7 +55,13 @@ pub fn run(Status { network, save }: &Status) -> anyhow::Result<()> {
                 Ok(Report { has_served: may_switch_off(validator_set, &info), info })
             };
             let asking = client.agreed(client.certain(), ask);
-            let report = waiting(|| "asking the validators".into(), asking).await?;
+            let report = match waiting(|| "asking the validators".into(), asking).await {
+                Ok(report) => report,
+                Err(silence) => {
+                    next = Some(client.descendant().await.ok_or(silence)?);
+                    continue;
+                }
+            };
             let is_closed = matches!(report.info.phase, PhaseInfo::Closed { .. });
             let heir = if is_closed { client.successor().await } else { Ok(None) };
             let may_switch_off = match &heir {

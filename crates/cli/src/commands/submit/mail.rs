@@ -44,7 +44,8 @@ pub async fn prepare(
     let (epochs, cpu_ms) = (client.validator_set().letter_epochs(time_ms), terms.cpu_ms);
     let mut senders = Vec::new();
     if let Some(wanted) = &args.senders {
-        let all = client.certain_chains().await?.into_iter().filter_map(|(_, info)| info);
+        let all =
+            client.by_rulings().certain_chains().await?.into_iter().filter_map(|(_, info)| info);
         senders.extend(all.filter(|it| wanted.has(&it.name) && it.finalized.number > 0));
     }
     let piles = stream::iter(&senders).map(async |from| {

@@ -18,7 +18,7 @@ pub enum Place {
 /// An included child may lapse, so it is waited for until it is final or gone.
 pub async fn find(client: &Client, args: &Args, body: &[u8]) -> anyhow::Result<Place> {
     loop {
-        let info = client.certain_chain(&args.chain).await?;
+        let info = client.by_rulings().certain_chain(&args.chain).await?;
         let Some(parent) = args.parent.filter(|id| *id != info.included.id) else {
             return Ok(Place::Free(info.into()));
         };

@@ -1,11 +1,13 @@
-//! `docs/changing-validators.md`, followed with real processes while a chain makes blocks.
+//! `docs/upgrading.md`, followed with real processes while a chain makes blocks.
 
 mod backups;
 mod earlier;
 mod failures;
 mod operators;
 mod retirement;
+mod services;
 mod team;
+mod turns;
 
 use crate::{
     common::{Running, eventually, free_address},
@@ -45,10 +47,23 @@ fn newcomer(site: &Site, name: &str) {
 
 /// Four validators in the folders `0` to `3`, with their cards and the chain `busy`.
 fn network(site: &Site, retention_ms: u64) -> Vec<Running> {
+    network_of(site, (4, retention_ms), |index| {
+        site.start(
+            &format!("first-{index}"),
+            &format!("new validator --config {index}/config.toml"),
+        )
+    })
+}
+
+fn network_of(
+    site: &Site,
+    (size, retention_ms): (u16, u64),
+    run: impl Fn(usize) -> Running,
+) -> Vec<Running> {
     let place =
         |_| (format!("127.0.0.1:{}", free_turns()), format!("http://127.0.0.1:{}", free_turns()));
     let params = Params { retention_ms, ..Params::default() };
-    let founded = deal(&mut rand::rng(), 4, params, Vec::new(), place);
+    let founded = deal(&mut rand::rng(), size, params, Vec::new(), place);
     site.write("genesis.json", founded.genesis.to_json());
     keyfile::write(&site.path("registrar.key"), &founded.registrar, None).unwrap();
     let start = |(index, member): (usize, &lattice_protocol::Member)| {
@@ -58,10 +73,7 @@ fn network(site: &Site, retention_ms: u64) -> Vec<Running> {
         let place = format!("--validator {} --api {}", member.address, member.api);
         site.write(&format!("{index}.card"), site.run(&format!("new keygen --show {key} {place}")));
         site.run(&format!("new init {index}"));
-        site.start(
-            &format!("first-{index}"),
-            &format!("new validator --config {index}/config.toml"),
-        )
+        run(index)
     };
     let running = founded.genesis.validators.iter().enumerate().map(start).collect();
     site.apis("genesis.json").iter().for_each(|api| drop(site.json(&format!("{api}/v1/chains"))));

@@ -64,6 +64,8 @@ pub enum Note {
 
 pub enum Effect {
     Send(To, EngineMessage),
+    /// Our own block, to everybody.
+    Push(Bytes),
     /// To the engine, as from this validator.
     PassIn(Channel, ValidatorIndex, Bytes),
     /// To the importer.

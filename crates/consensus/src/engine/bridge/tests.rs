@@ -48,6 +48,24 @@ fn votes_leave_in_order_once_they_and_their_blocks_are_synced() {
 }
 
 #[test]
+fn a_leaders_small_block_leaves_just_before_its_vote() {
+    run(crate::harness::leader, async |shared, _| {
+        let (mut bridge, block) = (bridge(shared.clone()), Digest([7; 32]));
+        *shared.unpushed.lock() = Some((block, "block".into()));
+        let proposal = (Round::new(Epoch::zero(), View::new(VIEW)), View::new(VIEW - 1), block.0);
+        let signed = (Participant::new(shared.me.into()), [0u8; 48]);
+        bridge.note(0, Note::Vote((Kind::Notarize as u8, proposal, signed).encode()));
+        assert!(leaving(&mut bridge).is_empty() && shared.unpushed.lock().is_some());
+        bridge.on_synced(bridge.unsynced().unwrap());
+        bridge.release();
+        assert!(matches!(
+            bridge.effects[..],
+            [Effect::Push(_), Effect::Send(To::Others, EngineMessage::Vote { .. })]
+        ));
+    });
+}
+
+#[test]
 fn the_engine_is_given_a_sign_of_life_of_the_next_two_leaders() {
     run(bystander, async |shared, _| {
         let mut bridge = bridge(shared.clone());

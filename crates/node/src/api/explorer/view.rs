@@ -90,6 +90,10 @@ pub struct View {
     lag_ms: u64,
     synced: bool,
     two_thirds: usize,
+    shortage: bool,
+    /// What is left to lend.
+    free_cpu_ms: u64,
+    free_bytes: u64,
     validators: Vec<&'static str>,
     chains: Vec<Chain>,
     waits: Vec<Waits>,
@@ -107,7 +111,11 @@ impl View {
             _ if index != validator.index() && !validator.consensus().seems_live(index) => "down",
             _ => "live",
         };
+        let free = state.free_room(validator_set);
         Self {
+            shortage: state.is_in_shortage(),
+            free_cpu_ms: free.cpu_ms,
+            free_bytes: free.bytes,
             genesis: validator_set.hash(),
             validator: validator.index(),
             height: state.height(),

@@ -2,58 +2,28 @@
 
 use super::*;
 
-/// A block behind a slow ancestor. So many of the group say that they are busy, and so many others
-/// that they are not.
-fn behind_a_slow_one(busy: usize, free: usize) -> Play {
+/// Bug 1320. No backer's word comes into it, so it does not matter how many are lax.
+#[test]
+fn a_block_stays_until_it_has_a_grant_and_then_leaves_at_once() {
     let mut play = Play::new();
-    play.view.backlog.is_slow = true;
-    assert_eq!(play.until(100), []);
-    assert_eq!(play.steps, [(0, Step::AskForRoom(GROUP.into()))]);
-    for (place, &backer) in GROUP[..busy + free].iter().enumerate() {
-        play.note(Event::Room { backer, is_busy: place < busy });
-    }
-    play
+    play.view.awaits_turn = true;
+    assert_eq!(play.until(90_000), []);
+    assert_eq!(play.machine.state(), State::Waiting);
+    play.view.awaits_turn = false;
+    assert_eq!(play.until(90_010), [(90_000, vec![10, 11, 12])]);
 }
 
 /// Bug 1320.
 #[test]
-fn a_block_stays_while_most_backers_are_busy_but_not_once_its_parent_is_final() {
-    let mut play = behind_a_slow_one(7, 3);
-    assert_eq!(play.until(20_000), []);
-    assert_eq!(play.machine.state(), State::Waiting);
-    let questions = play.times(|step| matches!(step, Step::AskForRoom(_)));
-    assert_eq!(questions, [0, 1000], "nobody has two open questions");
-    play.view.backlog = Backlog::default();
-    assert_eq!(play.until(20_010), [(20_000, vec![10, 11, 12])]);
-}
-
-#[test]
-fn after_its_parent_is_final_a_block_stays_for_a_while_if_the_busy_cannot_all_lie() {
-    let mut play = behind_a_slow_one(7, 3);
-    play.view = View { validators: 19, backlog: Backlog::default(), ..play.view };
-    assert_eq!(play.until(30_100), [(30_090, vec![10, 11, 12])]);
-}
-
-/// The producer sees the same if the five who are busy lie, and the network is healthy.
-#[test]
-#[should_panic(expected = "a liar is given it")] // Open bug 1320.
-fn a_block_stays_while_all_honest_backers_are_busy_although_half_of_its_group_are_lax() {
-    let asked = behind_a_slow_one(5, 5).answering(1000, |backer| match backer {
-        ..15 => refusal(backer, Code::Busy, 1000),
-        _ => Event::Heard(backer),
-    });
-    assert!(asked.iter().flat_map(|(_, to)| to).all(|&backer| backer < 15), "a liar is given it");
-}
-
-#[test]
-fn a_block_leaves_once_enough_have_room_and_silence_delays_it_by_a_second() {
-    assert_eq!(behind_a_slow_one(5, 5).until(110), [(100, vec![10, 11, 12])]);
-    assert_eq!(behind_a_slow_one(0, 5).until(110), [(100, vec![10, 11, 12])]);
-    assert_eq!(behind_a_slow_one(5, 0).until(1010), [(1000, vec![10, 11, 12])]);
-    let mut play = behind_a_slow_one(10, 0);
-    play.until(3000);
-    (15..20).for_each(|backer| play.note(Event::Room { backer, is_busy: false }));
-    assert_eq!(play.until(3010), [(3000, vec![10, 11, 12])]);
+fn a_block_that_a_shortage_overtakes_goes_on_only_if_a_backer_has_taken_it() {
+    for is_taken in [false, true] {
+        let mut play = Play::new();
+        assert_eq!(play.until(10), [(0, vec![10, 11, 12])]);
+        is_taken.then(|| play.note(Event::Heard(10)));
+        (10..13).for_each(|backer| play.note(refusal(backer, Code::Busy, 500)));
+        play.view.awaits_turn = true;
+        assert_eq!(play.until(9000).is_empty(), !is_taken);
+    }
 }
 
 /// Bug 1320. Its age does not count, or a chain that is behind could save only one block at a time.

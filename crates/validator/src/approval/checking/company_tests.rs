@@ -6,7 +6,6 @@ use crate::{
     wire::Message,
 };
 use lattice_policy::{Config, window::Window};
-use lattice_protocol::{Machines, Params, Reservation};
 use lattice_relay::testing::{Net, chain};
 use std::sync::LazyLock;
 
@@ -88,7 +87,7 @@ fn company_takes_nothing_from_the_first_fetch_and_fits_one_answer() {
 fn queue(h: &mut Harness, count: u64, due_ms: u64) {
     let header = h.net.header(&chain(3), 0);
     let rules = h.ctx.state.chain(&header.chain).unwrap().rules_at(header.number).clone();
-    let case = Case { header, rules, source: Source::Whole(Bytes::new()) };
+    let case = Case::new(&h.ctx.state, header, rules, Source::Whole(Bytes::new()));
     for check in 0..count {
         let owner = Owner::HandIn(check);
         h.ctx.queue_check(owner, Share::Approval, Lane::OnTime, due_ms, case.clone());
@@ -121,27 +120,6 @@ fn a_block_is_not_fetched_while_its_check_would_be_far_back_in_the_queue() {
     assert_eq!(checker.begun(), [0, 1]);
 }
 
-/// Bug 901.
-#[test]
-fn a_spared_chains_block_is_fetched_however_long_the_queue_is() {
-    let params = Params { machines: Machines::AMPLE, ..Params::default() };
-    let mut net = Net::founded(10, 40, params, |it| {
-        it.reservation = Reservation::full(if it.name == chain(0) { 100 } else { 3000 });
-    });
-    net.step(&net.commitments_due());
-    let (mut h, mut checker) = (Harness::of(net, 0), Checker::default());
-    h.facts().policy = Arc::new(Config { large_network: 0, ..Config::default() });
-    let (now, thresholds) = (h.ctx.now, h.ctx.thresholds());
-    h.ctx.overload.on_sign(now);
-    h.ctx.scheduler.choose_spared(thresholds, &h.net.state);
-    assert!(h.ctx.scheduler.is_spared(&chain(0)));
-    queue(&mut h, 1000, 100_000);
-    let mut owed = owed_for(&mut h, &[0, 1], 1000);
-    owed.iter_mut().for_each(|owed| owed.rank = 150_000);
-    checker.reconcile(&mut h.ctx, owed);
-    assert_eq!(checker.begun(), [0]);
-}
-
 #[test]
 fn others_of_the_group_are_asked_for_a_whole_bundle_in_place_of_suspect_backers() {
     let (mut h, _) = start(false);
@@ -159,7 +137,8 @@ fn later_rounds_of_a_dispute_wait_longer_only_at_a_validator_that_is_short_of_cp
     let serial = h.net.include(&chain(0));
     h.net.step(&[h.net.votes(199, &[(serial, Verdict::Invalid)])]);
     let (thresholds, block) = (h.ctx.thresholds(), h.net.block(serial).id);
-    let round = |one| lattice_policy::participation::round(&h.ctx.policy, thresholds, block, one);
+    let round =
+        |one| lattice_policy::participation::round(&h.ctx.policy, thresholds, block, one, 0);
     h.facts().me = (0..199).find(|&one| round(one) == 1).unwrap();
     let is_called_after = |h: &mut Harness, ms| {
         h.net.idle(ms);

@@ -88,6 +88,7 @@ impl Gathering {
                 continue;
             };
             wait.votes = Some(QuickVotes::new(block.header.body.clone()));
+            tracing::debug!(target: "lattice::block", block = %block.id, "quick votes asked for");
             let everybody = To::Some(ctx.thresholds().indices().collect());
             ctx.send(everybody, &Message::AskQuickVote(certified.certificate.clone()));
         }

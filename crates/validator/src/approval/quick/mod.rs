@@ -98,6 +98,7 @@ impl Quick {
         self.certificates.offer(from, certificate);
         if asks {
             self.signing.on_ask(serial, from);
+            tracing::debug!(target: "lattice::block", block = %block.id, "asked for a quick vote");
         }
         self.has_news = true;
     }

@@ -205,6 +205,7 @@ impl Signing {
         };
         let vote = *lock.vote.get_or_insert_with(|| {
             ctx.meters.done("quick_vote");
+            tracing::debug!(target: "lattice::block", block = %lock.locked.block(), "quick vote sent");
             ctx.signer.quick_vote(&lock.locked)
         });
         ctx.send(To::Some(std::mem::take(&mut askers.waiting)), &Message::QuickVote(vote));

@@ -138,10 +138,6 @@ impl Deliveries {
         has_covered
     }
 
-    pub fn is_ours(&self, holder: ValidatorIndex) -> bool {
-        self.holders[usize::from(holder)].is_ours
-    }
-
     pub fn cover_all(&mut self) {
         self.holders.iter_mut().for_each(|holder| holder.is_ours = true);
     }

@@ -47,6 +47,25 @@ fn one_write_brings_the_vote_to_every_backer_who_asked_meanwhile() {
     assert_eq!((&to[..], vote.saving.block), (&[1, 2, 3][..], block.id));
 }
 
+/// Bug 1320.
+#[test]
+fn in_a_shortage_a_chunk_far_beyond_its_chains_grant_is_dropped() {
+    let (mut h, mut holder) = (Harness::new(7), Holder::default());
+    h.net.idle(lattice_protocol::BUSY_SLOT_MS);
+    let slot = h.net.state.busy_slot();
+    h.net.step(&[h.net.attested(lattice_protocol::Attestation::Busy { slot })]);
+    h.follow();
+    let its = h.net.state.chain(&chain(0)).unwrap();
+    let last = its.last_allowed().unwrap() + its.deepest_grant();
+    for number in [last, last + 1] {
+        let mut block = h.block(&chain(0), 1000);
+        block.header = h.net.sign(Header { number, ..block.header.body });
+        block.id = block.header.body.id();
+        let delivery = delivery(&h, &block);
+        assert_eq!(deliver(&mut h, &mut holder, delivery), number == last);
+    }
+}
+
 #[test]
 fn a_fenced_validator_keeps_the_chunk_but_does_not_vote() {
     let (mut h, mut holder, block) = writing();

@@ -19,8 +19,8 @@ fn start() -> (Harness, Block, Vec<Parcel>) {
     (h, block, parcels)
 }
 
-fn chunks(block: &Block, parcel: &Parcel) -> Vec<Chunk> {
-    parcel.chunks.clone().map(|index| block.encoding.chunk(index)).collect()
+fn chunks(block: &Block, parcel: &Parcel) -> ChunkRun {
+    block.encoding.run(parcel.chunks.clone())
 }
 
 fn fetch(h: &mut Harness, block: &Block) -> Fetch {
@@ -48,7 +48,7 @@ fn rebuilds(
     (parcels, holders): (&[Parcel], &[ValidatorIndex]),
 ) -> bool {
     let enough =
-        parcels.iter().find_map(|it| fetch.on_parcel(&mut h.ctx, it.depot, chunks(block, it)));
+        parcels.iter().find_map(|it| fetch.on_parcel(&mut h.ctx, it.depot, &chunks(block, it)));
     let own = Vec::from_iter(holders.iter().map(|&one| (one, h.chunk_of(block, one))));
     let enough =
         enough.or_else(|| own.iter().find_map(|it| fetch.on_chunk(&mut h.ctx, it.0, &it.1)));
@@ -63,7 +63,7 @@ fn a_check_asks_only_depots_and_can_do_without_any_one_of_them() {
         let (mut fetch, mut others) = (fetch(&mut h, &block), parcels.clone());
         assert_eq!(asked(&mut h, &mut fetch, 0).map(|all| all.len()), [10, 0]);
         let lacking = others.remove(missing).depot;
-        fetch.on_parcel(&mut h.ctx, lacking, Vec::new());
+        fetch.on_parcel(&mut h.ctx, lacking, &ChunkRun::default());
         assert!(rebuilds(&mut h, &mut fetch, &block, (&others, &[])));
         assert!(!h.ctx.peers.score(lacking).0, "its backer may be to blame");
     }
@@ -75,9 +75,10 @@ fn holders_make_up_for_false_parcels_at_once() {
     let mut fetch = fetch(&mut h, &block);
     asked(&mut h, &mut fetch, 0);
     let [mut damaged, mut short] = [0, 1].map(|at| chunks(&block, &parcels[at]));
-    damaged[3].data = short.pop().unwrap().data;
+    damaged.data = short.data.clone();
+    short.data.truncate(64);
     for (parcel, lie) in parcels.iter().zip([damaged, short, chunks(&block, &parcels[3])]) {
-        fetch.on_parcel(&mut h.ctx, parcel.depot, lie);
+        fetch.on_parcel(&mut h.ctx, parcel.depot, &lie);
         assert!(fetch.gathered() == 0 && h.ctx.peers.score(parcel.depot).0);
     }
     let [_, holders] = asked(&mut h, &mut fetch, 0);
@@ -103,41 +104,45 @@ fn after_silent_depots_have_held_up_one_check_the_next_go_to_the_holders_for_a_w
 }
 
 #[test]
-fn the_backers_stock_each_depot_once_within_a_first_flight_and_only_for_a_saved_block() {
-    let (mut h, block, parcels) = start();
+fn the_backers_stock_each_depot_once_after_all_chunks_and_within_one_flight() {
+    let (mut h, block, _) = start();
     let mut stocked = Vec::new();
     for backer in 0..3 {
         h.facts().me = backer;
         let (header, encoding) = (block.header.clone(), block.encoding.clone());
         let mut spread = Distribution::start(&mut h.ctx, header, encoding, vec![0, 1, 2], &[]);
-        assert!(h.sent().iter().all(|(_, sent)| matches!(sent, Message::ChunkDelivery(_))));
         (0..2).for_each(|_| spread.on_tick(&mut h.ctx, true));
-        for (to, stock) in h.sent() {
+        let sent = h.sent().into_iter();
+        for (to, stock) in sent.skip_while(|(_, sent)| matches!(sent, Message::ChunkDelivery(_))) {
+            assert!(matches!(stock, Message::Stock { .. }), "a chunk after a parcel");
             assert!(encode(&stock).len() < h.ctx.policy.first_flight_bytes);
-            stocked.extend(to);
+            stocked.push(to[0]);
         }
     }
-    assert!(stocked.len() == parcels.len() && parcels.iter().all(|it| stocked.contains(&it.depot)));
+    let mut all = Vec::from_iter(of(&h.ctx, &block.header.body).into_iter().map(|it| it.depot));
+    [&mut all, &mut stocked].into_iter().for_each(|it| it.sort());
+    assert_eq!(stocked, all);
 }
 
 #[test]
 fn a_depot_keeps_only_its_own_parcel_of_a_block_whose_chunk_it_holds() {
     let ((mut h, block, parcels), mut depot) = (start(), Availability::default());
     h.facts().me = parcels[0].depot;
-    let mut served_after = |h: &mut Harness, chunks: &[Chunk]| {
-        let (header, chunks) = (Box::new(block.header.body.clone()), chunks.to_vec());
-        depot.on_message(&mut h.ctx, 1, Message::Stock { header, chunks });
-        let want = Message::WantParcel { block: block.id, purpose: Purpose::Approval };
+    let mut served_after = |h: &mut Harness, run: &ChunkRun| {
+        let (header, width, run) =
+            (Box::new(block.header.body.clone()), Width::Narrow, run.clone());
+        depot.on_message(&mut h.ctx, 1, Message::Stock { header, width, run });
+        let want = Message::WantParcel { block: block.id, width, purpose: Purpose::Approval };
         depot.on_message(&mut h.ctx, 2, want);
-        let Some((_, Message::Parcel { chunks, .. })) = h.sent().pop() else { panic!("no answer") };
-        chunks
+        let Some((_, Message::Parcel { run, .. })) = h.sent().pop() else { panic!("no answer") };
+        run
     };
     let [own, anothers] = [0, 1].map(|at| chunks(&block, &parcels[at]));
     let mut damaged = own.clone();
-    damaged[3].data = own[2].data.clone();
-    assert_eq!(served_after(&mut h, &own), []);
+    damaged.data = anothers.data.clone();
+    assert_eq!(served_after(&mut h, &own), ChunkRun::default());
     h.hold(block.id);
-    assert!([&anothers, &damaged].iter().all(|lie| served_after(&mut h, lie).is_empty()));
+    assert!([&anothers, &damaged].iter().all(|lie| served_after(&mut h, lie).data.is_empty()));
     assert!([&own, &damaged].iter().all(|next| served_after(&mut h, next) == own));
 }
 

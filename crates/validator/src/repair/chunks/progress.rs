@@ -4,8 +4,10 @@ use super::{Lists, Repair};
 use crate::{
     Progress,
     context::{Context, HeightAnswer},
-    repair::jobs::RepairJob,
+    disk::denials::may_deny_block,
+    repair::{jobs::RepairJob, ledger::signed_at},
 };
+use lattice_relay::Record;
 
 /// How far the votes of earlier runs are from lapsing.
 #[derive(Default)]
@@ -84,7 +86,7 @@ impl Repair {
 
     /// A held record may be of a block that was never saved and that nobody can rebuild, and silent
     /// liars can keep that from being shown. It counts as missing only if this validator may have
-    /// signed for it in an earlier run. No start can rule that out, since an old copy looks intact.
+    /// signed for it in an earlier run. An old copy looks intact, so only a waiver rules that out.
     pub fn progress(&self, ctx: &Context) -> Progress {
         let (all, lost) = (self.count(ctx, u64::MAX), ctx.disk.chunks.lost_count() as u64);
         let (untried, in_doubt) = match self.start {
@@ -101,6 +103,22 @@ impl Repair {
         let (unsure, restored) =
             (all.untried + all.scarce - untried, ctx.meters.chunks_restored.get());
         Progress { missing, in_doubt, unsure, restored, ..Progress::default() }
+    }
+
+    /// Bug 90. Only this run could have signed for a held record that is later than its start. So it knows
+    /// that it has not, and leaves word for the next run, which could not tell.
+    pub(super) fn waive(&self, ctx: &mut Context, lacking: &[Record]) {
+        let (Start::Over { tick, .. }, None) = (&self.start, &self.lists) else { return };
+        let is_unsigned = |record: &&Record| {
+            !record.is_ruled
+                && (tick + 1..u64::MAX).contains(&signed_at(&*ctx.disk.pages, ctx.me, record))
+                && ctx.finalized.has_lapsed(record.tick)
+                && may_deny_block(ctx, &record.block)
+        };
+        let records = Vec::from_iter(lacking.iter().filter(is_unsigned).copied());
+        if !records.is_empty() {
+            ctx.job(RepairJob::Waive(records));
+        }
     }
 
     /// `None` until it knows how far the relay chain was at its start.

@@ -25,13 +25,21 @@ struct Rig {
     /// Where the first reading of the records stops.
     hole: Option<PageLink>,
     is_marked: bool,
+    waived: Vec<Record>,
 }
 
 impl Rig {
     fn new(is_intact: bool, pages: Vec<Vec<Record>>) -> Self {
         let mut h = Harness::new(4);
         h.facts().disk.is_intact = Box::new(move || is_intact);
-        Self { h, repair: Repair::default(), pages, hole: None, is_marked: false }
+        Self {
+            h,
+            repair: Repair::default(),
+            pages,
+            hole: None,
+            is_marked: false,
+            waived: Vec::new(),
+        }
     }
 
     /// Its old votes have lapsed.
@@ -49,6 +57,7 @@ impl Rig {
                 let ctx = &mut self.h.ctx;
                 match job {
                     Job::Repair(RepairJob::Recall(block, _)) => begun.push(*block),
+                    Job::Repair(RepairJob::Waive(records)) => self.waived.append(records),
                     Job::Repair(RepairJob::MarkIntact) => self.is_marked = true,
                     Job::Repair(RepairJob::Review(review)) => {
                         let count = |page: &[Record], is_ruled| {
@@ -161,7 +170,7 @@ fn restored_after_s(me: ValidatorIndex, is_overloaded: bool) -> Option<u64> {
     (1..=90).find(|_| {
         duties.on_time(1000);
         if is_overloaded {
-            (0..2).for_each(|_| duties.on_late_waking());
+            (0..3).for_each(|_| duties.on_lost_time(1000));
         }
         duties.on_tick();
         let is_recall =
@@ -303,6 +312,24 @@ fn after_a_restart_such_a_block_is_missing_too_and_one_with_a_ruling_is_not_unsu
     }
 }
 
+/// Bug 90.
+#[test]
+fn only_a_lapsed_held_record_from_after_the_start_is_waived_and_only_by_an_intact_disk() {
+    let is_waived = |is_intact, is_ruled, tick| {
+        let mut rig = Rig::new(is_intact, vec![vec![]]);
+        rig.tick(VOTE_TICKS + 2);
+        rig.tick(VOTE_TICKS + 2);
+        rig.pages[0].push(Record { block: block(1), tick, is_ruled });
+        rig.repair.ledger.lacking.insert(0, Lack { held: 1, ..Lack::default() });
+        rig.pass(0);
+        !rig.waived.is_empty()
+    };
+    let later = VOTE_TICKS + 3;
+    assert!(is_waived(true, false, later));
+    assert!(!is_waived(false, false, later) && !is_waived(true, true, later));
+    assert!(!is_waived(true, false, later - 1) && !is_waived(true, false, later + 2));
+}
+
 #[test]
 fn denials_end_only_a_held_record_and_only_once_no_vote_for_it_can_count() {
     for is_ruled in [true, false] {
@@ -372,10 +399,11 @@ fn after_ten_minutes_at(repair_bytes_per_ms: usize) -> Progress {
     rig.progress()
 }
 
+/// Bug 9. The target's machines, in a network of any size.
 #[test]
-#[should_panic(expected = "while 6,000 were made")] // Open bug 9.
 fn repair_keeps_up_with_the_full_load() {
-    let restored = after_ten_minutes_of_full_load().restored;
+    let policy = lattice_policy::Config::for_machines(lattice_protocol::Machines::new(16, 1000));
+    let restored = after_ten_minutes_at(policy.repair_bytes_per_ms).restored;
     assert!(restored >= 6000, "it restored {restored} blocks while 6,000 were made");
 }
 

@@ -1,6 +1,6 @@
 //! The disk's part in following the records.
 
-use super::Lack;
+use super::{Lack, signed_at};
 use crate::{Error, jobs::JobRunner};
 use futures::future::try_join_all;
 use lattice_relay::{Page, PageLink, Record, State};
@@ -83,12 +83,14 @@ impl JobRunner {
         if let Some(Record { tick, .. }) = page.records.last().filter(|_| !lacking.is_empty()) {
             let ruled = lacking.iter().filter(|record| record.is_ruled).count() as u64;
             let held = lacking.len() as u64 - ruled;
+            let shared = &self.handle.0;
+            let ticks = lacking.iter().map(|it| signed_at(&shared.pages.0, shared.me, it));
             reviewed.lacking.push((
                 page.number,
                 Lack {
                     ruled,
                     held,
-                    oldest: lacking[0].tick,
+                    oldest: ticks.fold(u64::MAX, u64::min),
                     tick: *tick,
                     end: page.end(),
                     ..Lack::default()

@@ -214,7 +214,11 @@ fn nor_do_they_if_its_checks_take_most_of_a_minute() {
 }
 
 fn uncompiled_life_ms(cpu_ms: u32, cost_ms: u64) -> (u64, Option<RulingKind>) {
-    let setup = Setup { defects: vec![(HOSTILE, Defect::Uncompiled)], ..setup(7, &[BackInvalid]) };
+    interpreted_life_ms(Defect::Uncompiled, cpu_ms, cost_ms)
+}
+
+fn interpreted_life_ms(why: Defect, cpu_ms: u32, cost_ms: u64) -> (u64, Option<RulingKind>) {
+    let setup = Setup { defects: vec![(HOSTILE, why)], ..setup(7, &[BackInvalid]) };
     let mut end = (0, None);
     simulate(&setup, async |world| {
         world.run_heights(3).await;
@@ -231,6 +235,13 @@ fn uncompiled_life_ms(cpu_ms: u32, cost_ms: u64) -> (u64, Option<RulingKind>) {
 fn a_block_is_not_late_for_being_interpreted_but_an_endless_one_is() {
     assert_eq!(uncompiled_life_ms(3000, 12 * 3000).1, Some(RulingKind::Final));
     assert_eq!(uncompiled_life_ms(800, VERY_LONG_MS).1, Some(RulingKind::Lapsed));
+}
+
+/// Bug 1601.
+#[test]
+fn an_honest_block_does_not_lapse_because_validators_lack_its_code() {
+    let end = interpreted_life_ms(Defect::CodeMissing, MAX_CPU_MS, 12 * u64::from(MAX_CPU_MS)).1;
+    assert_eq!(end, Some(RulingKind::Final));
 }
 
 /// Bug 380.

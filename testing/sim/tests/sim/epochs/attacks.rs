@@ -137,6 +137,12 @@ fn flood_at_the_closing(validators: ValidatorIndex) {
             it.epochs().filter_map(arrivals).any(|it| it.is_ready)
         };
         world.expect("it is about to close", 30_000, is_all_but_ready).await;
+        // However long the closing takes, every other liar keeps its accusation for the new epoch.
+        let later = Vec::from_iter(setup.liars.iter().step_by(2).map(|liar| liar.0));
+        hold_back(
+            world,
+            move |it| matches!(it, Entry::Votes(votes) if later.contains(&votes.body.validator)),
+        );
         world.lie_from_ms(0);
         let (liars, began_ms) = (u64::from(third(&setup)), world.now_ms());
         let has_ended = |it: &World| {

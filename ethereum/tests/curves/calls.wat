@@ -1,0 +1,21 @@
+;; Makes each call in the bundle: an operation, a length and an input. Each answer gets 256 bytes, and the head is the hash of all.
+(module
+  (import "lattice" "curve" (func $curve (param i32 i32 i32 i32) (result i32)))
+  (import "lattice" "sha256" (func $sha256 (param i32 i32 i32)))
+  (memory (export "memory") 300)
+  (global $next (mut i32) (i32.const 64))
+  (func (export "alloc") (param $len i32) (result i32)
+    (global.get $next)
+    (global.set $next (i32.add (global.get $next) (local.get $len))))
+  (func (export "validate") (param i32) (param $at i32) (param $len i32) (result i32)
+    (local $end i32) (local $out i32)
+    (local.set $end (i32.add (local.get $at) (local.get $len)))
+    (local.set $out (global.get $next))
+    (loop $calls
+      (local.set $len (i32.load offset=4 (local.get $at)))
+      (i32.store8 (local.get $out)
+        (call $curve (i32.load (local.get $at)) (i32.add (local.get $at) (i32.const 8)) (local.get $len) (i32.add (local.get $out) (i32.const 1))))
+      (local.set $out (i32.add (local.get $out) (i32.const 256)))
+      (br_if $calls (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.add (local.get $len) (i32.const 8)))) (local.get $end))))
+    (call $sha256 (global.get $next) (i32.sub (local.get $out) (global.get $next)) (i32.const 0))
+    (i32.const 0)))
