@@ -4,7 +4,8 @@ pragma solidity ^0.8.31;
 import {Bls} from "./Bls.sol";
 
 /// Bytes that are kept as code, which is far cheaper to read than storage. Their first must be zero: that
-/// instruction stops, so such code can never run or change.
+/// instruction stops, so such code can never run. The same code from another constructor is not as safe, since that
+/// may have ordered its own deletion.
 contract Page {
     constructor(bytes memory data) {
         assembly ("memory-safe") {
@@ -17,7 +18,7 @@ contract Page {
 struct Roll {
     /// Each one's identity and compressed voting key, in order.
     bytes keys;
-    /// Pages of up to 96 uncompressed voting keys. Anybody may make one, and epochs can share them.
+    /// Pages of up to 96 uncompressed voting keys. They come from the verifier's `makePage`, and epochs can share them.
     address[] pages;
     /// Two bytes for each validator: its page, and its place there.
     bytes places;
@@ -42,15 +43,18 @@ library Keys {
         return roll.keys.length / MEMBER_BYTES;
     }
 
-    /// Checks that the pages have the roll's keys.
-    function makeTable(Roll calldata roll, bytes32 epochHash) internal returns (address) {
+    /// Checks that the pages have the roll's keys. Each proof reads them again, so they must be among those `made`.
+    function makeTable(Roll calldata roll, bytes32 epochHash, mapping(address => bool) storage made)
+        internal
+        returns (address)
+    {
         (bytes calldata keys, bytes calldata places, uint256 size) = (roll.keys, roll.places, count(roll));
         require(size >= 4 && keys.length == size * MEMBER_BYTES && places.length == 2 * size, BadRoll());
         // Each page costs every proof up to 5,000 gas, and anybody may bring a change. A tenth more places may be unused.
         require(roll.pages.length <= (size + size / 10 + KEYS_ON_A_PAGE - 1) / KEYS_ON_A_PAGE, BadRoll());
         uint256[] memory pages = new uint256[](roll.pages.length);
         for (uint256 i = 0; i < pages.length; i++) {
-            require(isPage(roll.pages[i]), BadRoll());
+            require(made[roll.pages[i]], BadRoll());
             pages[i] = uint160(roll.pages[i]);
         }
         // The sum so far, and the next key.
@@ -68,13 +72,6 @@ library Keys {
             }
         }
         return address(new Page(abi.encodePacked(Bls.negatedSum(pair), epochHash, (size - 1) / 3, pages)));
-    }
-
-    function isPage(address page) private view returns (bool stops) {
-        assembly ("memory-safe") {
-            extcodecopy(page, 0, 0, 1)
-            stops := and(gt(extcodesize(page), 0), iszero(byte(0, mload(0))))
-        }
     }
 
     function hashOf(bytes memory table) internal pure returns (bytes32 epochHash) {

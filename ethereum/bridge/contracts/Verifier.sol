@@ -4,7 +4,7 @@ pragma solidity ^0.8.31;
 import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
 import {Blake3} from "./Blake3.sol";
 import {Bls} from "./Bls.sol";
-import {Keys, Roll} from "./Keys.sol";
+import {Keys, Page, Roll} from "./Keys.sol";
 
 /// A quorum's signature.
 struct Quorum {
@@ -69,6 +69,7 @@ contract Verifier {
     address private table;
     /// Only this epoch's proofs count, since retired keys could sign anything.
     uint32 public epoch;
+    mapping(address page => bool) private made;
 
     /// The epoch that it began with, and the Keccak hash of that roll's keys. Whoever deployed it vouches for
     /// them, so compare them with your genesis.
@@ -76,15 +77,25 @@ contract Verifier {
     bytes32 public immutable firstKeys;
 
     event Adopted(uint32 indexed epoch, bytes32 epochHash);
+    event PageMade(address page);
 
     error NotBegun();
     error BrokenChain();
     error NotFinalized();
     error NotRuled();
     error OtherGenesis();
+    error CouldRun();
 
     constructor(uint32 number, bytes32 hash, bytes32 keys) {
         (epoch, firstHash, firstKeys) = (number, hash, keys);
+    }
+
+    /// Stores uncompressed keys for a later `Roll`, which checks them. Anybody may call it.
+    function makePage(bytes calldata keys) external returns (address page) {
+        require(keys.length > 0 && keys[0] == 0, CouldRun());
+        page = address(new Page(keys));
+        made[page] = true;
+        emit PageMade(page);
     }
 
     /// Gives it the first epoch's keys, which would not fit into its deployment. Anybody may call it.
@@ -139,7 +150,7 @@ contract Verifier {
     }
 
     function adopt(uint32 number, bytes32 hash, Roll calldata roll) private {
-        (table, epoch) = (Keys.makeTable(roll, hash), number);
+        (table, epoch) = (Keys.makeTable(roll, hash, made), number);
         emit Adopted(number, hash);
     }
 

@@ -1,7 +1,7 @@
 // Deploys a `Verifier`, and keeps it up with its network's validators.
 
 import assert from "node:assert";
-import { concat, keccak256, slice, toHex, zeroAddress } from "viem";
+import { concat, keccak256, slice, toHex } from "viem";
 import { epochOf } from "../../../verifiers/js/src/epochs.mjs";
 import { deploy, read, send } from "./contracts.mjs";
 import { linkArgument, prefixed, proofArgument, readProof } from "./proofs.mjs";
@@ -21,6 +21,9 @@ function uncompressedKeys({ keys, keyring }) {
     return concat([x.c0, x.c1, y.c0, y.c1].map((it) => toHex(it, { size: 64 })));
   });
 }
+
+/** @type {(epoch: Epoch) => Hex} */
+const listedKeys = (epoch) => prefixed(epoch.keys.map((it) => it.identity + it.voting).join(""));
 
 /** @type {(epoch: Epoch, pages: Page[]) => Seating} */
 export function seating(epoch, pages) {
@@ -50,12 +53,10 @@ export class Bridge {
 
   /** @type {(client: Client, artifacts: Record<string, Artifact>, genesis: Epoch) => Promise<Bridge>} */
   static async deploy(client, artifacts, genesis) {
-    const bridge = new Bridge(client, artifacts, genesis, zeroAddress);
-    const roll = await bridge.roll(genesis, []);
-    const first = [genesis.number, prefixed(genesis.hash), keccak256(roll.keys)];
+    const first = [genesis.number, prefixed(genesis.hash), keccak256(listedKeys(genesis))];
     const { address, gas } = await deploy(client, artifacts.Verifier, ...first);
-    bridge.verifier.address = address;
-    const { gasUsed } = await send(client, bridge.verifier, "begin", roll);
+    const bridge = new Bridge(client, artifacts, genesis, address);
+    const { gasUsed } = await send(client, bridge.verifier, "begin", await bridge.roll(genesis, []));
     bridge.gas += gas + gasUsed;
     return bridge;
   }
@@ -92,6 +93,13 @@ export class Bridge {
     return Promise.all(words.map(page));
   }
 
+  /** @type {(keys: Hex[]) => Promise<Address>} */
+  async makePage(keys) {
+    const { gasUsed, logs } = await send(this.client, this.verifier, "makePage", concat(keys));
+    this.gas += gasUsed;
+    return slice(logs[0].data, 12);
+  }
+
   /**
    * An epoch's `Roll`. It keeps as many of the `earlier` pages as the contract allows, and makes the others.
    * @param {Epoch} epoch
@@ -107,12 +115,10 @@ export class Bridge {
     while (pages.length + Math.ceil(homeless().length / KEYS_ON_A_PAGE) > most) pages.pop();
     for (let left = homeless(); left.length; ) {
       const own = left.splice(0, KEYS_ON_A_PAGE);
-      const { address, gas } = await deploy(this.client, this.artifacts.Page, concat(own));
-      pages.push({ address, keys: own });
-      this.gas += gas;
+      pages.push({ address: await this.makePage(own), keys: own });
     }
     return {
-      keys: prefixed(epoch.keys.map((it) => it.identity + it.voting).join("")),
+      keys: listedKeys(epoch),
       pages: pages.map((it) => it.address),
       places: toHex(Uint8Array.from(seating(epoch, pages).places.flat())),
     };

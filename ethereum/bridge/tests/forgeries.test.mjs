@@ -64,18 +64,22 @@ test("other signatures and other rulings prove nothing", async () => {
 });
 
 const point = (it) => concat([it.toAffine().x, it.toAffine().y].flatMap(({ c0, c1 }) => [c0, c1]).map((number) => toHex(number, { size: 64 })));
-const page = async (...parts) => (await deploy(client, artifacts.Page, concat(parts))).address;
+// Bug 4053. Nothing shows what its constructor did, which may have ordered it deleted, to be made again with other keys.
+const strangersPage = async (keys) => (await deploy(client, artifacts.Page, concat(keys))).address;
 
 test("a key that a page's maker has added cannot cancel the others", async () => {
   const [epoch, proof] = [new MadeUp(4), { header: "0x00", ruling: [] }];
   const keys = epoch.keys.map((it) => epoch.keyring.voting(it));
-  const roll = await new Bridge(client, artifacts, epoch).roll(epoch, []);
-  const verifier = await deploy(client, artifacts.Verifier, 1, `0x${epoch.hash}`, keccak256(roll.keys));
+  const listed = `0x${epoch.keys.map((it) => it.identity + it.voting).join("")}`;
+  const verifier = await deploy(client, artifacts.Verifier, 1, `0x${epoch.hash}`, keccak256(listed));
+  const bridge = new Bridge(client, artifacts, epoch, verifier.address);
+  const roll = await bridge.roll(epoch, []);
   const verify = (absent) => read(client, verifier, "verify", { ...proof, quorum: { absent, signature: NOTHING } });
   await refuses(verify("0x"), "NotBegun");
   const rival = new MadeUp(4);
-  await refuses(send(client, verifier, "begin", await new Bridge(client, artifacts, rival).roll(rival, [])), "OtherGenesis");
-  const pages = [await page(...keys.map(point), point(keys.reduce((sum, key) => sum.add(key))))];
+  await refuses(send(client, verifier, "begin", await bridge.roll(rival, [])), "OtherGenesis");
+  await refuses(send(client, verifier, "begin", { ...roll, pages: [await strangersPage(keys.map(point))] }), "BadRoll");
+  const pages = [await bridge.makePage([...keys.map(point), point(keys.reduce((sum, key) => sum.add(key)))])];
   await send(client, verifier, "begin", { ...roll, pages });
   await refuses(verify(pad("0x08", { dir: "right", size: 12 })), "NoQuorum");
   await refuses(send(client, verifier, "begin", roll), "OtherGenesis");
@@ -96,13 +100,14 @@ test("only the successor that a quorum has closed for is followed, with its own 
 
   const keys = next.keys.map((it) => next.keyring.voting(it));
   const [first, ...rest] = keys.map(point);
-  const withFirst = async (key) => ({ ...roll, pages: [await page(key, ...rest)] });
-  const moved = concat(keys.map((_, at) => toHex(at + 1, { size: 2 })));
+  const withFirst = async (key) => ({ ...roll, pages: [await bridge.makePage([key, ...rest])] });
+  await refuses(bridge.makePage([pad("0x5b", { dir: "right", size: 256 }), first, ...rest]), "CouldRun");
   const rolls = {
     "another key": await withFirst(point(bls.G2.Point.BASE)),
     "the key negated": await withFirst(point(keys[0].negate())),
     "a key off the curve": await withFirst(flipped(first, 255)),
-    "a page that could run": { ...roll, pages: [await page(pad("0x5b", { dir: "right", size: 256 }), first, ...rest)], places: moved },
+    "the true keys on a stranger's page": { ...roll, pages: [await strangersPage([first, ...rest])] },
+    "a page of another verifier": await (await founded(7)).bridge.roll(next, []),
     "a page that is not there yet": { ...roll, pages: [client.account.address] },
     "a page too many": { ...roll, pages: [...roll.pages, ...roll.pages] },
     "one place twice": { ...roll, places: concat([slice(roll.places, 0, 2), slice(roll.places, 0, -2)]) },

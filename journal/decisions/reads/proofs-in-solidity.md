@@ -45,9 +45,9 @@ Measured on anvil, as whole transactions, unless marked as calculated. The three
 
 ## Changes of validators
 
-Storing 600 keys costs 31 million gas. So keys lie in pages that anybody deploys, and an epoch only says which places it uses. A change of ten rewrites one page, and takes 13 million, most of it for BLAKE3 over all keys.
+Storing 600 keys costs 31 million gas. So keys lie in pages that anybody has the verifier make, and an epoch only says which places it uses. A change of ten rewrites one page, and takes 13 million, most of it for BLAKE3 over all keys.
 
-- Code that begins with a zero can never run or be replaced. So no factory is needed, and no half-made epoch is ever stored.
+- Code that begins with a zero can never run. We took that to mean that it can never be replaced, and let anybody deploy pages, [which was wrong](../../bugs/bug-4053-a-page-that-vanishes.md). No half-made epoch is ever stored.
 - A page's maker can add keys of its own, such as the sum of all the others. So only places that were checked against the signed list may be named.
 - Anybody may bring a change, and could scatter the keys to make every later proof dear. So the number of pages is bounded.
 
