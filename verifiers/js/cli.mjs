@@ -59,7 +59,7 @@ function command() {
   const [block, checkedHash] = [hash("--block", values.block), hash("--checked-hash", values["checked-hash"])];
   const oldest = once("--trust-epoch", values["trust-epoch"]);
   if (oldest !== undefined && !/^\d{1,9}$/.test(oldest)) throw new Error("--trust-epoch takes an epoch's number");
-  const trustEpoch = oldest === undefined ? undefined : Number(oldest);
+  const trustEpoch = oldest === undefined ? undefined : Math.max(Number(oldest), 1);
   return async () => {
     const [trusted, file] = [await read(genesis), await read(proof)];
     const epoch = checkedHash ? readGenesis(trusted, { checkedHash }) : await readGenesisOnThreads(trusted);

@@ -93,9 +93,10 @@ function checkQuick(epoch, proof, id) {
  * @param {{block?: string, trustEpoch?: number}} [options] With `block`, only that id's proof passes.
  *   With `trustEpoch`, the retired keys of that epoch and of those after it count too.
  * @returns {{id: string, header: Proof["header"], epoch: number}}
- * @throws {Refusal}
+ * @throws {Refusal} Or a `TypeError`, if `trustEpoch` is no epoch's number.
  */
 export function verify(trusted, file, { block, trustEpoch = trusted.number } = {}) {
+  if (!Number.isInteger(trustEpoch) || trustEpoch < 1) throw new TypeError("trustEpoch must be an epoch's number, or be left out");
   const proof = refusing("malformed", () => readProof(file));
   const [{ header }, epoch] = [proof, epochOf(trusted, proof)];
   const id = formats.blockId(header);
