@@ -158,6 +158,18 @@ pub struct Progress {
     pub is_restored: bool,
     /// Its disk was new, damaged or known to be old.
     pub had_lost_data: bool,
+    pub disk: DiskFaults,
+}
+
+/// What is wrong with this validator's own disk just now. No liar can cause these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskFaults {
+    /// It may be reading nothing at all.
+    pub is_out: bool,
+    /// It has lost something while this start was running, which is not back yet.
+    pub is_damaged: bool,
+    /// It takes no new chunk.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -28,6 +28,25 @@ impl Restored {
 }
 
 impl Api {
+    /// Each reason why an orchestrator must not count on this disk.
+    pub(super) fn lacks(&self) -> impl Iterator<Item = &'static str> {
+        let status = self.validator.status();
+        let (disk, is_current) = (status.repair.disk, self.validator.is_current(&status));
+        let causes = [
+            (
+                is_current && self.halt_reason().is_none() && !self.is_restored(),
+                "this validator votes, but is still restoring its data; replace no other disk yet",
+            ),
+            (disk.is_out, "this validator's disk fails to read; replace no other disk yet"),
+            (
+                disk.is_damaged,
+                "this validator's disk has lost data that is not back yet; replace no other disk",
+            ),
+            (disk.is_full, "this validator's disk is full, so it stores no new chunk"),
+        ];
+        causes.into_iter().filter_map(|(holds, why)| holds.then_some(why))
+    }
+
     /// Once true, it stays so.
     pub(super) fn is_restored(&self) -> bool {
         let repair = self.validator.status().repair;

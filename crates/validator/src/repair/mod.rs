@@ -62,6 +62,7 @@ impl Recovery {
             let (nonce, waiter) = (reads.next_nonce(), lookups::Waiter::ProofRepair(query.clone()));
             reads.lookups.start(ctx, nonce, query, waiter);
         }
+        self.readiness.on_tick(ctx);
         if !self.readiness.is_restored
             && ctx.synced()
             && let Some(mut owed) = self.repair.owed(ctx)
@@ -74,10 +75,11 @@ impl Recovery {
     pub fn progress(&self, ctx: &Context) -> Progress {
         let chunks = self.repair.progress(ctx);
         let missing = chunks.missing + self.proofs.missing(ctx);
+        let disk = self.readiness.faults(ctx);
         // What was written off or restored in an outage is not back until the disk reads.
-        let missing = missing.max(ctx.disk.chunks.may_be_out().into());
+        let missing = missing.max(disk.is_out.into());
         let Readiness { is_restored, had_lost_data, .. } = self.readiness;
-        Progress { missing, is_restored, had_lost_data, ..chunks }
+        Progress { missing, is_restored, had_lost_data, disk, ..chunks }
     }
 
     /// `record` is what the disk has on a block that repair wants.

@@ -2,10 +2,11 @@
 //!
 //! A disk that has lost data is among the faulty third until then, and waits however long that takes.
 //! Any other may be an old copy that nobody noticed, so it waits too. But liars can keep a block in
-//! doubt for a day, so it waits only while data keeps coming back. Nothing makes either wait again.
+//! doubt for a day, so it waits only while data keeps coming back. After that only a
+//! fault of its own disk makes it unready, for as long as that lasts.
 
 use super::chunks::Owed;
-use crate::context::Context;
+use crate::{DiskFaults, context::Context};
 
 /// How long a disk that seems whole waits for the next chunk or proof.
 const PATIENCE_MS: u64 = 30_000;
@@ -15,11 +16,28 @@ pub struct Readiness {
     pub is_restored: bool,
     /// The disk was known to have lost data before that.
     pub had_lost_data: bool,
+    /// Liars can keep a new disk from ever being called intact, so only a later loss is damage.
+    was_intact: bool,
     /// The least that was surely owed, and since when. Liars can invent the rest.
     least: Option<((bool, u64), u64)>,
 }
 
 impl Readiness {
+    pub fn on_tick(&mut self, ctx: &Context) {
+        self.was_intact = self.was_intact || (ctx.disk.is_intact)();
+    }
+
+    pub fn faults(&self, ctx: &Context) -> DiskFaults {
+        let disk = &ctx.disk;
+        DiskFaults {
+            is_out: disk.chunks.may_be_out(),
+            is_damaged: self.was_intact && !(disk.is_intact)()
+                || disk.chunks.lost_count() > 0
+                || disk.proofs.is_damaged(),
+            is_full: (disk.is_full)(),
+        }
+    }
+
     pub fn follow(&mut self, ctx: &Context, owed: Owed, knows_all: bool) {
         self.had_lost_data |= !(ctx.disk.is_intact)();
         let now = ((owed.is_unread, owed.sure), ctx.now);
