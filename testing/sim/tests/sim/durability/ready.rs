@@ -81,11 +81,13 @@ fn a_liars_doubt_keeps_only_a_disk_unready_that_has_lost_data() {
 fn a_running_validator_is_not_ready_while_its_disk_is_dead_damaged_or_full() {
     for fault in ["dead", "damaged", "full"] {
         simulate(&Setup::new(4033, 4), async |world| {
-            let truth = world.finalize_one(0).await;
+            world.run_heights(2).await;
+            let truth = orphan(world);
+            save(world, &truth, &[0, 1]).await;
             let (server, disk) = (Server::new(world).unwrap(), world.machine(0).disk.clone());
             assert!(is_ready_within(world, &server, 60).await);
             // It cannot get its chunk back while no peer sends one.
-            forge(world, |_, _, message| match message {
+            _ = forge(world, |_, _, message| match message {
                 Message::Chunk { .. } | Message::Whole { .. } => Forgery::Loss,
                 _ => Forgery::None,
             });
@@ -94,7 +96,9 @@ fn a_running_validator_is_not_ready_while_its_disk_is_dead_damaged_or_full() {
                 "damaged" => disk.fail_reads_of_files_with("chunks", &truth.id().0),
                 _ => disk.set_capacity(Some(disk.used_bytes() + (200 << 10))),
             }
-            world.run_for(20_000).await;
+            world.run_for(10_000).await;
+            drop(world.handle(0).unwrap().block(truth.id()).await);
+            world.run_for(10_000).await;
             assert!(world.handle(0).is_some_and(|it| it.status().synced), "{fault}");
             assert!(!is_ready_within(world, &server, 20).await, "{fault}");
 
