@@ -10,9 +10,23 @@ mod liars;
 mod web;
 
 use devnet::{Devnet, Running, free_port, signal, text};
+use lattice_client::Progress;
 use liars::{Producer, block_on};
-use std::{process::Command, time::Duration};
+use std::{fs, process::Command};
 use web::{ZEROS, ended, get, post};
+
+/// A process holds its ports and locks until its last thread has ended, which only Linux shows.
+fn await_the_end_of(validator: &serde_json::Value) {
+    let health = format!("{}/healthz", text(&validator["api"]));
+    devnet::until("it is dead", || {
+        let threads =
+            fs::read_dir(format!("/proc/{}/task", validator["pid"])).into_iter().flatten();
+        let mut states =
+            threads.flatten().flat_map(|it| fs::read_to_string(it.path().join("status")));
+        let is_gone = states.all(|it| it.contains("(zombie)"));
+        (is_gone && web::attempt(web::http().get(&health)).is_none()).then_some(())
+    });
+}
 
 /// Block 2 is saved, and cannot be included, since block 1 was lost with the gateway's disk. The
 /// team posts block 1 again, and then something else.
@@ -25,7 +39,11 @@ fn a_wiped_gateway_signs_no_sibling_of_a_saved_block() {
     block_on(async {
         let (client, (report, mut reports)) =
             (producer.client(), tokio::sync::mpsc::unbounded_channel());
-        let progress = |progress| drop(report.send(progress));
+        let progress = |progress| {
+            if let Progress::Stored(_) = progress {
+                _ = report.send(());
+            }
+        };
         tokio::select! {
             ending = client.deliver(&saved, progress) => panic!("{ending:?}"),
             _ = reports.recv() => {}
@@ -34,13 +52,7 @@ fn a_wiped_gateway_signs_no_sibling_of_a_saved_block() {
     // Its backers would offer it again, so they must forget it.
     let validators = net.notice["validators"].as_array().unwrap();
     validators.iter().for_each(|validator| signal("KILL", &validator["pid"]));
-    validators.iter().for_each(|validator| {
-        let health = format!("{}/healthz", text(&validator["api"]));
-        devnet::until("it is dead", || {
-            web::attempt(web::http().get(&health)).is_none().then_some(())
-        });
-    });
-    std::thread::sleep(Duration::from_secs(1));
+    validators.iter().for_each(await_the_end_of);
     let _back = Vec::from_iter(validators.iter().map(|validator| {
         let argv: Vec<_> = validator["command"].as_array().unwrap().iter().map(text).collect();
         Running::start(Command::new(argv[0]).args(&argv[1..]), &net.path("restarted.log"))

@@ -64,9 +64,14 @@ pub fn a_slow_hand_in_outlasts_long_polls_and_idle_connections(net: &Devnet, cha
     let mut evicted = connect(address, &poll);
     // A long poll keeps its place for a tenth of a second, whatever comes.
     std::thread::sleep(Duration::from_millis(300));
-    let polls: Vec<_> = (0..1100).map(|_| connect(address, &poll)).collect();
+    let mut polls: Vec<_> = (0..1100).map(|_| connect(address, &poll)).collect();
     let mut answer = [0; 1024];
-    let length = evicted.read(&mut answer).unwrap();
+    evicted.set_nonblocking(true).unwrap();
+    // A server that was slow to seat it needs somebody to come after that time.
+    let length = until("the oldest poll has made room", || {
+        polls.push(connect(address, &poll));
+        evicted.read(&mut answer).ok()
+    });
     let answer = String::from_utf8_lossy(&answer[..length]);
     drop(polls);
     drop(crowd(address, 2100, "GET / HT"));
