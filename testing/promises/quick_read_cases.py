@@ -1,12 +1,15 @@
 """No current read that begins after a quick proof shows less than that proof does, at any server."""
 
+import os
 import signal
 import struct
+from typing import Any
 
 from acts import each
 from gateway_cases import post, update
+from letter_cases import submit
 from net import HERE, Net, Server, at_once
-from postman import ZERO
+from postman import ZERO, Chain, sending, until
 from registry import case
 
 
@@ -39,6 +42,49 @@ def reads_miss_no_quick_proof(net: Net) -> bool:
                 behind.append((answer["at"], answer["path"][:24], answer["status"]))
     print(quick, "of 12 had a quick proof. Behind it:", behind)
     return quick > 6 and not behind
+
+
+@case("landing")
+def proven_reads_miss_no_quick_proof(net: Net) -> bool:
+    """Bug 4224. All validators are killed just after the last two blocks' first proofs, so their rulings come late."""
+    net.n = 4
+    net.found(slow_ms=40)
+    net.register("a")
+    gateway, parent, behind = net.gateway("a"), ZERO, []
+
+    def read(asked: tuple[Server, str]) -> Any:
+        server, path = asked
+        ask = lambda: net.ask(server, path.replace("NONCE", os.urandom(32).hex()))
+        return until(path, lambda: (it := ask())["status"] == 200 and it["got"])
+
+    for number in range(1, 6):
+        parent = post(net, gateway, b"payment %d" % number, f"parent={parent}&wait=final")["id"]
+        if number > 3:
+            at_once(Server.kill, net.v), each(Server.start, net.v)
+        stage = f"/v1/blocks/{parent}/stage"
+        paths = ["/v1/chains/a/voucher", "/v1/chains/a/proof?nonce=NONCE", f"{stage}?nonce=NONCE", stage]
+        got = at_once(read, [(server, path) for path in paths for server in net.v])
+        ruled_at = read((net.v[0], f"/v1/blocks/{parent}/proof"))["seal"]["headers"][0]["height"]
+        behind += [(number, "a quorum's vouchers")] * (sum(it["height"] < ruled_at for it in got[:4]) >= 3)
+        behind += [(number, "a chain's proof") for it in got[4:8] if it["chain"]["final"]["number"] < number]
+        behind += [(number, "a stage's proof") for it in got[8:] if "state" in it["witness"]]
+    print("behind a proof:", behind)
+    return not behind
+
+
+@case("landing")
+def inboxes_miss_no_quick_proof(net: Net) -> bool:
+    """Bug 4023. `lattice submit` ends with the quick proof of a block that sends a message."""
+    net.n = 4
+    net.found(slow_ms=40)
+    Chain(net, "bank", "").gateway.kill()
+    shops, missed = [Chain(net, "shop", "bank"), Chain(net, "mall", "all")], []
+    for sent in range(1, 6):
+        assert submit(net, sending([(it.name, b"payment") for it in shops]))["stage"] == "final"
+        peers = at_once(lambda it: it.insist("/inbox").json()["peers"].get("bank", {}), shops)
+        missed += [(sent, it) for it in peers if it.get("waiting") != sent and not it.get("uncertain")]
+    print("inboxes that miss a message:", missed)
+    return not missed
 
 
 @case("landing")

@@ -15,11 +15,11 @@ pub struct ProvenChain {
 }
 
 impl Client {
-    /// The chain at a height that misses nothing that was final at this call. Its proof holds a nonce
+    /// The chain at a height that misses no ruling from before this call. Its proof holds a nonce
     /// of ours, so any one validator will do. That takes a relay block.
     pub async fn current_chain(&self, name: &ChainName) -> Result<ProvenChain, Error> {
         let nonce = Digest(rand::random());
-        let path = &format!("/v1/chains/{name}/proof?nonce={nonce}");
+        let path = &format!("/v1/chains/{name}/proof?nonce={nonce}&hint=true");
         let ask = |at| async move {
             let proof: ChainProof = self.get_current(Size::Proof, at, path).await?;
             if !proof.holds(nonce) {

@@ -120,7 +120,7 @@ impl Client {
         }
         let nonce = Digest(rand::random());
         let proof = self
-            .get_current(Size::Proof, at, &format!("/v1/blocks/{id}/stage?nonce={nonce}"))
+            .get_current(Size::Proof, at, &format!("/v1/blocks/{id}/stage?nonce={nonce}&hint=true"))
             .await?;
         let status = self.status_by(id, proof, |open| open.chain.holds(nonce)).await?;
         status.ok_or_else(|| Error::lie("the proof may be old"))
@@ -132,7 +132,7 @@ impl Client {
         id: BlockId,
         wait: Duration,
     ) -> Result<StageProof, Error> {
-        self.poll(Size::Proof, at, &format!("/v1/blocks/{id}/stage?"), wait).await
+        self.poll(Size::Proof, at, &format!("/v1/blocks/{id}/stage?hint=true&"), wait).await
     }
 
     /// With its relay height, if it can go stale. `None` if it can, and is not fresh enough.

@@ -125,7 +125,7 @@ impl Client {
         let (sender, vouchers) = mpsc::channel(thresholds.size());
         for at in thresholds.indices() {
             let (client, sender, glance) = (self.clone(), sender.clone(), glance.clone());
-            let path = format!("/v1/chains/{name}/voucher?");
+            let path = format!("/v1/chains/{name}/voucher?hint=true&");
             tokio::spawn(async move {
                 let vouch = |voucher| _ = sender.try_send((at, voucher));
                 let ask = async {

@@ -1,13 +1,13 @@
 //! A chain's tips and terms with their proof, so that one validator's answer is enough.
 
-use super::{Api, problems, reads::registered};
+use super::{Api, locks::pending, problems, reads::registered};
 use axum::{
     Json,
     extract::{Request, State},
     middleware::Next,
     response::Response,
 };
-use futures::StreamExt;
+use futures::{StreamExt, future::try_join};
 use lattice_consensus::{Finalized, Mode};
 use lattice_http::{
     Problem,
@@ -29,6 +29,7 @@ pub struct Known {
     /// And for tips and terms with another hash than this.
     unlike: Option<Digest>,
     /// Random bytes. The proof is then of a relay block that holds them, and so was made after them.
+    /// With `hint` too, it may still show a block as pending that has a quick proof.
     nonce: Option<Digest>,
 }
 
@@ -45,7 +46,7 @@ pub async fn chain_proof(
     Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<ChainProof>, Problem> {
     if let Some(nonce) = nonce {
-        let (height, witness) = api.holding(nonce).await?;
+        let (height, witness) = api.holding(nonce, Subject::Chain(&name), hint).await?;
         return proof(&height, &name, Some(witness)).map(Json);
     }
     let hint = hint && api.state()?.chain(&name).is_some();
@@ -95,14 +96,19 @@ fn outline(state: &RelayState, name: &ChainName) -> Option<Outline> {
     Some(Outline { height: state.height(), included, chain_updates })
 }
 
-/// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final.
-#[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path), Haste),
+/// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final,
+/// or with `hint` no ruling.
+#[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path), Haste, Hint),
     responses((status = 200, description = "For its newest final state", body = EarlyVoucher)))]
 pub async fn voucher(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
     Query(Haste { early }): Query<Haste>,
+    Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<EarlyVoucher>, Problem> {
+    if !hint {
+        api.outwait_own_locks(&name).await?;
+    }
     let of = |state: &RelayState| Voucher {
         height: state.height(),
         chain: state.chain(&name).map(|chain| chain.info().digest()),
@@ -167,8 +173,25 @@ pub async fn from_height(
 }
 
 impl Api {
-    /// A final relay block that holds `nonce`.
+    /// A final relay block that holds `nonce`. Unless a `hint` will do, it has the rulings on the subject's
+    /// blocks that have quick proofs.
     pub(super) async fn holding(
+        &self,
+        nonce: Digest,
+        subject: Subject<'_>,
+        hint: bool,
+    ) -> Result<(Arc<Finalized>, ReaderWitness), Problem> {
+        if hint {
+            return self.next_holding(nonce).await;
+        }
+        let (held, ruled) =
+            try_join(self.next_holding(nonce), self.state_for(subject, false)).await?;
+        let is_behind = held.0.header.height < ruled.height()
+            && pending(&held.0.state, subject) != pending(&ruled, subject);
+        if is_behind { self.next_holding(nonce).await } else { Ok(held) }
+    }
+
+    async fn next_holding(
         &self,
         nonce: Digest,
     ) -> Result<(Arc<Finalized>, ReaderWitness), Problem> {

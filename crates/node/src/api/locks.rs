@@ -3,6 +3,7 @@
 use super::{Api, problems};
 use axum::{Json, extract::State};
 use lattice_client::{Doubt, LockSurvey};
+use lattice_consensus::Finalized;
 use lattice_http::{Problem, server::Subject, wire::Locks};
 use lattice_protocol::ChainName;
 use lattice_relay::State as RelayState;
@@ -13,14 +14,31 @@ use tokio::time::timeout;
 #[utoipa::path(get, path = "/v1/locks",
     responses((status = 200, description = "For its newest final state", body = Locks)))]
 pub async fn locks(State(api): State<Arc<Api>>) -> Result<Json<Locks>, Problem> {
-    // An earlier run may have voted on a relay block that this one has not reached.
-    let once =
-        timeout(api.patience(), api.was_current.get_or_init(|| api.validator.until_current()));
-    api.limits.waits.take(1)?.hold(once).await?.map_err(|_| problems::not_synced())?;
-    api.own_locks().map(Json).ok_or_else(problems::not_synced)
+    api.settled_locks().await.map(Json)
 }
 
 impl Api {
+    async fn settled_locks(&self) -> Result<Locks, Problem> {
+        // An earlier run may have voted on a relay block that this one has not reached.
+        let once = self.was_current.get_or_init(|| self.validator.until_current());
+        let once = timeout(self.patience(), once);
+        self.limits.waits.take(1)?.hold(once).await?.map_err(|_| problems::not_synced())?;
+        self.own_locks().ok_or_else(problems::not_synced)
+    }
+
+    /// Waits for the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
+    /// member that has locked each block with a quick proof.
+    pub(super) async fn outwait_own_locks(&self, chain: &ChainName) -> Result<(), Problem> {
+        let Locks { height, numbers } = self.settled_locks().await?;
+        let locked = numbers.get(chain).copied().unwrap_or(0);
+        let is_ruled = |it: &Finalized| {
+            let pending = pending(&it.state, Subject::Chain(chain));
+            it.header.height >= height && pending.iter().all(|(_, [first, _])| *first > locked)
+        };
+        let ruled = self.newest_that(self.patience(), is_ruled);
+        self.limits.waits.take(1)?.hold(ruled).await?.map(drop).ok_or_else(problems::not_synced)
+    }
+
     fn own_locks(&self) -> Option<Locks> {
         let (height, numbers) =
             self.validator.locks().filter(|_| self.was_current.initialized())?;
@@ -65,7 +83,7 @@ impl Api {
 }
 
 /// The first and last numbers of the subject's pending blocks.
-fn pending(state: &RelayState, subject: Subject) -> Vec<(ChainName, [u64; 2])> {
+pub(super) fn pending(state: &RelayState, subject: Subject) -> Vec<(ChainName, [u64; 2])> {
     let of = |name: &ChainName, [least, most]: [u64; 2]| {
         let chain = state.chain(name)?;
         let [first, last] =

@@ -4,7 +4,7 @@ use super::{Api, chain_proof, problems};
 use axum::{Json, extract::State};
 use lattice_http::{
     Problem,
-    server::{Path, Query, Wait},
+    server::{Hint, Path, Query, Subject, Wait},
     wire::Stage,
 };
 use lattice_protocol::{BlockId, Digest, Header, Place, PlaceWitness, Proof, StageProof};
@@ -21,15 +21,16 @@ pub struct Fresh {
 }
 
 /// How far a block has come, proven against a final relay header. `wait_ms` waits for its inclusion.
-#[utoipa::path(get, path = "/v1/blocks/{id}/stage", params(("id" = BlockId, Path), Fresh, Wait),
+#[utoipa::path(get, path = "/v1/blocks/{id}/stage", params(("id" = BlockId, Path), Fresh, Wait, Hint),
     responses((status = 200, description = "Its number's place", body = StageProof)))]
 pub async fn stage_proof(
     State(api): State<Arc<Api>>,
     Path(id): Path<BlockId>,
     Query(Fresh { nonce }): Query<Fresh>,
     Query(wait): Query<Wait>,
+    Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<StageProof>, Problem> {
-    api.limits.waits.take(1)?.hold(api.prove(id, nonce, wait.time())).await?.map(Json)
+    api.limits.waits.take(1)?.hold(api.prove(id, nonce, wait.time(), hint)).await?.map(Json)
 }
 
 fn by_ruling(header: Header, place: Place, proof: Proof) -> StageProof {
@@ -42,6 +43,7 @@ impl Api {
         id: BlockId,
         nonce: Option<Digest>,
         wait: Duration,
+        hint: bool,
     ) -> Result<StageProof, Problem> {
         if let Some(proof) = self.predecessor.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
@@ -62,10 +64,13 @@ impl Api {
         if known.proof.is_some() {
             return ruled(known);
         }
+        let subject = Subject::Number(&header.chain, header.number);
         let (height, reader) = match nonce {
-            Some(nonce) => self.holding(nonce).await.map(|(height, it)| (height, Some(it)))?,
+            Some(nonce) => {
+                self.holding(nonce, subject, hint).await.map(|(height, it)| (height, Some(it)))?
+            }
             None => {
-                let least = self.state()?.height();
+                let least = self.state_for(subject, hint).await?.height();
                 let newest =
                     self.newest_that(self.patience(), |it| it.header.height >= least).await;
                 (newest.ok_or_else(problems::not_synced)?, None)
