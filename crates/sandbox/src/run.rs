@@ -138,7 +138,9 @@ impl Run {
     /// The same for the reference core, and how much of that counts against the block.
     pub fn spent(&self) -> Spent {
         let attempt = if self.is_native() { Spent::native } else { Spent::interpreted };
-        let is_excused = !self.sandbox.compiled.is_hopeless(&self.rules);
+        // Code that has failed on this very block may do so on every machine, and every time.
+        let has_failed = self.native_tries > 0 && !self.is_native();
+        let is_excused = !has_failed && !self.sandbox.compiled.is_hopeless(&self.rules);
         Spent { is_excused, ..self.earlier.then(attempt(self.attempt)) }
     }
 

@@ -60,14 +60,14 @@ impl Spent {
     }
 }
 
-/// Of runs that are parts of one block.
+/// Of runs that are parts of one block. One part without an excuse can make it late.
 impl std::iter::Sum for Spent {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        parts.fold(Self::default(), |sum, part| Self {
+        parts.fold(Self { is_excused: true, ..Self::default() }, |sum, part| Self {
             all: sum.all + part.all,
             counted: sum.counted + part.counted,
             native: sum.native + part.native,
-            is_excused: sum.is_excused || part.is_excused,
+            is_excused: sum.is_excused && part.is_excused,
         })
     }
 }

@@ -97,7 +97,7 @@ fn outline(state: &RelayState, name: &ChainName) -> Option<Outline> {
 }
 
 /// This validator's word on a chain, without asking any other. A quorum's words miss nothing that is final,
-/// or with `hint` no ruling.
+/// or with `hint` or `early` no ruling.
 #[utoipa::path(get, path = "/v1/chains/{name}/voucher", params(("name" = ChainName, Path), Haste, Hint),
     responses((status = 200, description = "For its newest final state", body = EarlyVoucher)))]
 pub async fn voucher(
@@ -106,9 +106,6 @@ pub async fn voucher(
     Query(Haste { early }): Query<Haste>,
     Query(Hint { hint }): Query<Hint>,
 ) -> Result<Json<EarlyVoucher>, Problem> {
-    if !hint {
-        api.outwait_own_locks(&name).await?;
-    }
     let of = |state: &RelayState| Voucher {
         height: state.height(),
         chain: state.chain(&name).map(|chain| chain.info().digest()),
@@ -145,6 +142,8 @@ pub async fn voucher(
             newest.ok_or_else(problems::not_synced)?.state.clone()
         }
     };
+    // Only now has it the inclusion of any block that an earlier run has locked.
+    let state = if hint || early { state } else { api.beyond_own_locks(&name).await? };
     // A chain that is on its way from the last epoch is not absent.
     let is_sure = state.moved_to().is_none() && state.knows_of(&name);
     let voucher = EarlyVoucher { voucher: of(&state), is_early: false, outlines };

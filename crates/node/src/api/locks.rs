@@ -14,29 +14,29 @@ use tokio::time::timeout;
 #[utoipa::path(get, path = "/v1/locks",
     responses((status = 200, description = "For its newest final state", body = Locks)))]
 pub async fn locks(State(api): State<Arc<Api>>) -> Result<Json<Locks>, Problem> {
-    api.settled_locks().await.map(Json)
+    // An earlier run may have voted on a relay block that this one has not reached.
+    let once =
+        timeout(api.patience(), api.was_current.get_or_init(|| api.validator.until_current()));
+    api.limits.waits.take(1)?.hold(once).await?.map_err(|_| problems::not_synced())?;
+    api.own_locks().map(Json).ok_or_else(problems::not_synced)
 }
 
 impl Api {
-    async fn settled_locks(&self) -> Result<Locks, Problem> {
-        // An earlier run may have voted on a relay block that this one has not reached.
-        let once = self.was_current.get_or_init(|| self.validator.until_current());
-        let once = timeout(self.patience(), once);
-        self.limits.waits.take(1)?.hold(once).await?.map_err(|_| problems::not_synced())?;
-        self.own_locks().ok_or_else(problems::not_synced)
-    }
-
-    /// Waits for the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
+    /// A state with the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
     /// member that has locked each block with a quick proof.
-    pub(super) async fn outwait_own_locks(&self, chain: &ChainName) -> Result<(), Problem> {
-        let Locks { height, numbers } = self.settled_locks().await?;
+    pub(super) async fn beyond_own_locks(
+        &self,
+        chain: &ChainName,
+    ) -> Result<Arc<RelayState>, Problem> {
+        let (height, numbers) = self.validator.locks().ok_or_else(problems::not_synced)?;
         let locked = numbers.get(chain).copied().unwrap_or(0);
         let is_ruled = |it: &Finalized| {
             let pending = pending(&it.state, Subject::Chain(chain));
             it.header.height >= height && pending.iter().all(|(_, [first, _])| *first > locked)
         };
         let ruled = self.newest_that(self.patience(), is_ruled);
-        self.limits.waits.take(1)?.hold(ruled).await?.map(drop).ok_or_else(problems::not_synced)
+        let ruled = self.limits.waits.take(1)?.hold(ruled).await?;
+        Ok(ruled.ok_or_else(problems::not_synced)?.state.clone())
     }
 
     fn own_locks(&self) -> Option<Locks> {

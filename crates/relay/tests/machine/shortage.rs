@@ -176,3 +176,21 @@ fn it_ends_soon_after_the_last_word_whatever_is_pending() {
     idle.run(3 * BUSY_SLOT_MS + 1000, 0, false);
     assert!(!idle.net.state.is_in_shortage());
 }
+
+#[test]
+#[should_panic(expected = "no turn for the others")] // Open bug 4200.
+fn one_chains_stuck_blocks_leave_the_others_a_turn() {
+    let mut net = network();
+    (0..5).for_each(|_| _ = net.include(&chain(0)));
+    net.step(&[busy(&net)]);
+    let granted = |net: &Net| net.state.chain(&chain(1)).unwrap().granted_through();
+    let first = granted(&net).unwrap();
+    let serial = net.include(&chain(1));
+    net.approve(serial);
+    let waited_ms = net.state.time_ms() + 15_000;
+    while net.state.time_ms() < waited_ms {
+        net.idle(BUSY_SLOT_MS);
+        net.step(&[busy(&net)]);
+    }
+    assert!(granted(&net) > Some(first), "no turn for the others");
+}

@@ -196,8 +196,9 @@ fn asks_for_availability_votes_are_dear_and_get_a_quarter_of_the_queue() {
         let signed = flood(world, asks(1, tick)).await.len();
         assert!((60..80).contains(&signed), "one peer got {signed} of 180");
 
-        // Each of three is within its budget.
+        // Each of three is within its budget. On a disk that takes no time, no queue would form.
         let tick = silence_backers(world).await;
+        world.machine(VICTIM).set_read_ms(5);
         let signed = flood(world, asks(3, tick)).await.len();
         assert!((128..140).contains(&signed), "three peers got {signed} of 180");
     })
