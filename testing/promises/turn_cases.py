@@ -60,7 +60,7 @@ def serve(net: Net, server: Server) -> None:
         script.write_text(f'#!/bin/sh\nexec {shlex.join(server.command[:3])} --config "$3"\n')
         script.chmod(0o755)
     (server.home / "programs").mkdir(exist_ok=True)
-    (server.home / "programs/4").symlink_to(program)
+    (server.home / "programs/5").symlink_to(program)
     server.command = [net.program, "run", str(server.home)]
     server.start()
 

@@ -4,7 +4,9 @@
 use crate::{
     archive::{ARCHIVE_NOTE, Archive},
     epochs,
-    folder::{DiskError, at, chain_in, entries, lock, owner, tag_of, unsealed, vet_format},
+    folder::{
+        DiskError, at, chain_in, earlier_owner, entries, lock, owner, tag_of, unsealed, vet_format,
+    },
     log::{self, FACTS, QUEUE},
     mail::{OFFERED, is_own_mail, merge_letters},
 };
@@ -41,11 +43,12 @@ fn is_an_archive(folder: &Path) -> bool {
 /// It fails if `root` is another's, and is false if nothing tells.
 fn is_of(root: &Path, owner: &str) -> Result<bool, DiskError> {
     let (written, mut tags) = (owner_in(root), Vec::new());
-    if written != owner {
+    let is_named = written == owner || written == earlier_owner(owner);
+    if !is_named {
         let paths = [entries(&root.join(FACTS))?, entries(&root.join(QUEUE))?].concat();
         tags.extend(paths.iter().filter_map(|path| Some(log::read_record(path)?.0)));
     }
-    if written == owner || tags.contains(&tag_of(owner)) {
+    if is_named || tags.contains(&tag_of(owner)) {
         return Ok(true);
     } else if chain_in(&written).is_some() {
         vet_format(root)?;
@@ -69,7 +72,8 @@ pub(crate) async fn take_in(
     let own = owner(given.validator_set(), chain);
     let (source, path) = (data.join("import"), data.join("owner"));
     let is_ours = is_of(data, &own)?;
-    if path.exists() && owner_in(data) != own && (is_ours || is_of(&source, &own)?) {
+    let is_named = [earlier_owner(&own), own.clone()].contains(&owner_in(data));
+    if path.exists() && !is_named && (is_ours || is_of(&source, &own)?) {
         if_readable(fs::read(&path).map_err(at(&path)))?;
         set_aside(&path)?;
         files::replace(&path, own.as_bytes(), files::PRIVATE).map_err(at(&path))?;

@@ -31,7 +31,7 @@ pub enum DiskError {
     Foreign(PathBuf),
     #[error(
         "{0} is the data directory of an earlier release, and is unchanged. Once the network has a \
-         genesis of version 4, run `lattice migrate gateway --genesis GENESIS {0} NEW`, and start the \
+         genesis of this release, run `lattice migrate gateway --genesis GENESIS {0} NEW`, and start the \
          gateway with that genesis and `--data NEW`. docs/upgrading.md has the steps"
     )]
     EarlierRelease(PathBuf),
@@ -99,9 +99,14 @@ pub(super) fn chain_in(owner: &str) -> Option<ChainName> {
     version.parse::<u64>().ok().zip(genesis.parse::<Digest>().ok()).and(chain.parse().ok())
 }
 
-/// What each record says of its `owner`.
+/// `owner` as version 4 wrote it.
+pub(super) fn earlier_owner(owner: &str) -> String {
+    format!("{} {}", GATEWAY_DISK.oldest, owner.split_once(' ').map_or(owner, |it| it.1))
+}
+
+/// What each record says of its `owner`. An upgrade does not change that.
 pub(super) fn tag_of(owner: &str) -> Digest {
-    Digest::of("gateway's owner", &owner)
+    Digest::of("gateway's owner", &earlier_owner(owner))
 }
 
 pub(super) struct Folder {
@@ -179,6 +184,19 @@ pub(super) fn claim(root: &Path, owner: &str) -> Result<File, DiskError> {
     let (mut file, path, mut written) = (lock(root)?, root.join("owner"), String::new());
     file.read_to_string(&mut written).map_err(at(&path))?;
     vet_version(root, &written)?;
+    if written != owner && written == earlier_owner(owner) {
+        // One byte differs, so a crash leaves either. The lock is on this very file.
+        File::options()
+            .write(true)
+            .open(&path)
+            .and_then(|mut it| it.write_all(owner.as_bytes()))
+            .map_err(at(&path))?;
+        written = owner.into();
+    } else if written.len() < owner.len() && earlier_owner(owner).starts_with(&written) {
+        // A first start of version 4 was cut short.
+        file.set_len(0).map_err(at(&path))?;
+        written.clear();
+    }
     let rest = owner.strip_prefix(&written).ok_or_else(|| DiskError::Foreign(root.to_owned()))?;
     file.write_all(rest.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&path))?;
     Ok(file)
@@ -199,6 +217,12 @@ fn vet_version(root: &Path, written: &str) -> Result<(), DiskError> {
 /// Fails if a gateway's data directory has a format into which this release must not write.
 pub fn vet_format(root: &Path) -> Result<(), DiskError> {
     vet_version(root, &fs::read_to_string(root.join("owner")).unwrap_or_default())
+}
+
+/// Whether a gateway of version 4 was the last to use the directory.
+pub(super) fn awaits_upgrade(root: &Path, network: &ValidatorSet, chain: &ChainName) -> bool {
+    fs::read_to_string(root.join("owner"))
+        .is_ok_and(|it| it == earlier_owner(&owner(network, chain)))
 }
 
 /// A line of its own, so that a file of JSON stays text.

@@ -38,6 +38,15 @@ pub(crate) async fn run(
     }
     let Config { validator_set, chain, data, .. } = &config;
     let is_new = !data.join("owner").exists();
+    if crate::folder::awaits_upgrade(data, validator_set, chain)
+        && validator_set.revival().is_none()
+    {
+        // The directory goes on in its own epoch, whose validators would call today's envelopes invalid.
+        tracing::info!(
+            "the data directory is of version 4, so this waits until its chain has left that version"
+        );
+        client.clone().wait_arrival(chain).await;
+    }
     let mut import = backups::take_in(&client, data, chain).await?;
     let folder = Folder::open(data, validator_set, chain)?;
     let found = epochs::locate(data, validator_set, is_new)?;

@@ -26,6 +26,8 @@ enum Evidence {
     /// From an epoch of version 2 or 3. Stored letters and final bundles hold such.
     OldTip(Box<ProvenTip<frozen::ChainInfo>>),
     Tip(Box<ProvenTip<ChainInfo>>),
+    /// With its [`ChainInfo::granted_through`], which the others' encoding leaves out.
+    TipInShortage(Box<ProvenTip<ChainInfo>>, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,13 +57,21 @@ impl Finality {
 
     /// For the `header` of the final tip in `proof`.
     pub fn of_tip(epoch: u32, header: Header, proof: ChainProof) -> Self {
-        let ChainProof { chain, state_witness: witness, finality_certificate: certificate, .. } =
-            proof;
+        let ChainProof {
+            mut chain, state_witness: witness, finality_certificate: certificate, ..
+        } = proof;
+        let granted_through = chain.granted_through.take();
         let evidence = match chain.old {
             Some(old) => {
                 Evidence::OldTip(ProvenTip { header, chain: *old, witness, certificate }.into())
             }
-            None => Evidence::Tip(ProvenTip { header, chain, witness, certificate }.into()),
+            None => {
+                let tip = ProvenTip { header, chain, witness, certificate }.into();
+                match granted_through {
+                    Some(through) => Evidence::TipInShortage(tip, through),
+                    None => Evidence::Tip(tip),
+                }
+            }
         };
         Self { epoch, evidence }
     }
@@ -70,7 +80,7 @@ impl Finality {
         match &self.evidence {
             Evidence::Ruling(proof) => &proof.header,
             Evidence::OldTip(tip) => &tip.header,
-            Evidence::Tip(tip) => &tip.header,
+            Evidence::Tip(tip) | Evidence::TipInShortage(tip, _) => &tip.header,
         }
     }
 
@@ -83,7 +93,7 @@ impl Finality {
         match &self.evidence {
             Evidence::Ruling(proof) => &proof.finality_certificate,
             Evidence::OldTip(tip) => &tip.certificate,
-            Evidence::Tip(tip) => &tip.certificate,
+            Evidence::Tip(tip) | Evidence::TipInShortage(tip, _) => &tip.certificate,
         }
     }
 
@@ -106,6 +116,10 @@ impl Finality {
             },
             Evidence::OldTip(tip) => tip.verify(&tip.chain.clone().into(), relay_header.state),
             Evidence::Tip(tip) => tip.verify(&tip.chain, relay_header.state),
+            Evidence::TipInShortage(tip, through) => {
+                let chain = ChainInfo { granted_through: Some(*through), ..tip.chain.clone() };
+                tip.verify(&chain, relay_header.state)
+            }
         }
     }
 }

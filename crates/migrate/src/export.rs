@@ -3,6 +3,7 @@
 use crate::{
     Progress,
     disk::{DataFolder, Place, Store},
+    last_rulings::LastRulings,
 };
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use lattice_node::estate::{Reader, Record, chunk_key};
 use lattice_protocol::{BlockId, ChainName, Header, Proof, RulingKind, ValidatorSet};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -24,6 +26,48 @@ pub struct Exported {
     pub bundles: u64,
     /// The final blocks of which these folders have too few chunks.
     pub without_bundle: Vec<u64>,
+    /// The first and the last of each run of final blocks of which they have no sound proof.
+    pub without_proof: Vec<[u64; 2]>,
+    /// The blocks that were included and had no ruling yet. A client may hold a quick proof of one.
+    pub unruled: Vec<u64>,
+    /// The proofs without links, since no folder has the closing of the epoch before.
+    pub unlinked: u64,
+    #[serde(skip)]
+    proven: BTreeSet<u64>,
+}
+
+impl Exported {
+    /// Names the blocks up to this final one that have got no proof.
+    fn finish(&mut self, tip: u64) {
+        let mut next = 1;
+        for &number in self.proven.iter().chain([&tip.saturating_add(1)]) {
+            self.without_proof.extend((next < number).then(|| [next, number - 1]));
+            next = next.max(number.saturating_add(1));
+        }
+        self.unruled.retain(|number| !self.proven.contains(number));
+        self.without_bundle.sort_unstable();
+    }
+}
+
+impl fmt::Display for Exported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} proofs and {} bundles", self.proofs, self.bundles)?;
+        if !self.without_bundle.is_empty() {
+            write!(f, "; too few chunks of {:?}", self.without_bundle)?;
+        }
+        for [first, last] in &self.without_proof {
+            write!(f, "; no proof of the final blocks {first} to {last}")?;
+        }
+        if !self.unruled.is_empty() {
+            write!(f, "; no ruling yet on {:?}, which a revival may make final", self.unruled)?;
+        }
+        if self.unlinked > 0 {
+            let lack =
+                "verify with no earlier genesis, since no folder shows how the epoch before closed";
+            write!(f, "; {} proofs {lack}", self.unlinked)?;
+        }
+        Ok(())
+    }
 }
 
 struct Holder {
@@ -92,16 +136,25 @@ impl Export<'_> {
 
     fn add_final(&mut self, proof: Proof) -> anyhow::Result<()> {
         let id = proof.ruling.block;
-        if proof.ruling.kind != RulingKind::Final
-            || self.done.contains(&id)
-            || !crate::is_final(self.network, &proof)
-        {
+        if proof.ruling.kind != RulingKind::Final || self.done.contains(&id) {
+            return Ok(());
+        }
+        // A link without its closing would spoil the proof for every genesis.
+        let is_unlinked = proof.genesis == self.network.hash() && !self.network.is_linked();
+        let proof = if is_unlinked {
+            Proof { links: Vec::new(), ..proof }
+        } else {
+            self.network.linked(proof)
+        };
+        if !crate::is_final(self.network, &proof) {
             return Ok(());
         }
         self.done.insert(id);
-        let (bundle, proof) = (self.rebuild(id)?.map(|it| it.1), self.network.linked(proof));
+        let bundle = self.rebuild(id)?.map(|it| it.1);
         let (archive, exported) = self.archive(&proof.header.chain)?;
+        exported.proven.insert(proof.header.number);
         exported.proofs += 1;
+        exported.unlinked += u64::from(is_unlinked);
         exported.bundles += u64::from(bundle.is_some());
         exported.without_bundle.extend(bundle.is_none().then_some(proof.header.number));
         Ok(archive.put_final(&proof, bundle.as_deref())?)
@@ -135,7 +188,9 @@ pub fn export(
     let holders = &folders.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
     let mut export =
         Export { network, root, holders, archives: BTreeMap::new(), done: BTreeSet::new() };
-    let mut others = BTreeSet::new();
+    let folders = || holders.iter().map(|it| &it.folder);
+    folders().try_for_each(DataFolder::learn_closing)?;
+    let (last, mut others) = (LastRulings::read(network, folders(), progress)?, BTreeSet::new());
     for Holder { folder, chunks, estate, .. } in holders {
         let mut add = |proof| {
             progress.count(|| format!("{} final blocks are written", export.done.len()));
@@ -150,13 +205,18 @@ pub fn export(
         }
         others.extend(chunks.keys());
     }
+    last.proofs.into_iter().try_for_each(|proof| export.add_final(proof))?;
     for id in others {
         progress.count(|| format!("{} blocks are written", export.done.len()));
         export.add_other(id)?;
     }
-    let sorted = |(chain, (_, mut exported)): (_, (_, Exported))| {
-        exported.without_bundle.sort_unstable();
-        (chain, exported)
-    };
-    Ok(export.archives.into_iter().map(sorted).collect())
+    let mut all = BTreeMap::from_iter(export.archives.into_iter().map(|(chain, it)| (chain, it.1)));
+    for header in last.pending {
+        all.entry(header.chain).or_default().unruled.push(header.number);
+    }
+    for (chain, _) in last.tips.iter().filter(|(_, tip)| **tip > 0) {
+        all.entry(chain.clone()).or_default();
+    }
+    all.iter_mut().for_each(|(chain, it)| it.finish(last.tips.get(chain).copied().unwrap_or(0)));
+    Ok(all)
 }

@@ -1,4 +1,4 @@
-//! A gateway's data directory of versions 1 to 3 becomes one of version 4. The old one is only read.
+//! A gateway's data directory of versions 1 to 3 becomes one of today. The old one is only read.
 //!
 //! Queued blocks keep their old headers. The new gateway posts them to itself as it starts, and so finds out
 //! which of them have become final.
@@ -12,7 +12,9 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lattice_files as files;
 use lattice_gateway::Estate;
-use lattice_protocol::{BlockId, ChainName, Digest, Header, SignedHeader, ValidatorSet, decode};
+use lattice_protocol::{
+    BlockId, ChainName, Digest, Header, SignedHeader, ValidatorSet, decode, format::GATEWAY_DISK,
+};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -73,7 +75,7 @@ fn lock(home: &Path) -> anyhow::Result<(File, String)> {
     Ok((file, text))
 }
 
-/// Makes `new` appear whole or not at all. `network` is of version 4.
+/// Makes `new` appear whole or not at all. `network` is of this release.
 pub fn move_gateway(
     (old, new): (&Path, &Path),
     network: &Arc<ValidatorSet>,
@@ -83,6 +85,10 @@ pub fn move_gateway(
     let newest = locks.last().and_then(|(_, text)| owner(text));
     let (format, genesis, chain) =
         newest.with_context(|| format!("the file `owner` in {shown} is damaged"))?;
+    ensure!(
+        format.parse::<u8>().ok().is_none_or(|it| GATEWAY_DISK.check(it).is_err()),
+        "{shown} needs no migration: start this release's gateway on it, with the new genesis"
+    );
     ensure!(
         [FIRST_FORMAT, LATER_FORMAT].contains(&format),
         "{shown} has format {format}, and is not of versions 1 to 3"

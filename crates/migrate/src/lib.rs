@@ -7,7 +7,7 @@
 //! | `evidence`, `replay`, `successor`, `promised`, `account` | Work out the successor from what is known |
 //! | `exchange`, `reports`, `meeting` | Agree on it through a shared folder |
 //! | `join`, `estate` | One operator's part, and what its new validator inherits |
-//! | `teams`, `export`, `gateway` | A team's proofs, archive and gateway |
+//! | `teams`, `export`, `last_rulings`, `gateway` | A team's proofs, archive and gateway |
 
 mod account;
 mod certificate;
@@ -19,6 +19,7 @@ mod export;
 mod frozen;
 mod gateway;
 mod join;
+mod last_rulings;
 mod meeting;
 mod promised;
 mod replay;

@@ -1,14 +1,14 @@
 //! A stopped network's state, brought as far forward as its relay blocks go.
 //!
-//! Version 4 is replayed by the relay chain's own rules, and earlier ones by [`crate::frozen`].
+//! Versions 4 and 5 are replayed by the relay chain's own rules, and earlier ones by [`crate::frozen`].
 
-use crate::frozen::Machine;
+use crate::frozen::{self, Machine};
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_protocol::{
-    Arrival, BlockId, ChainName, Closing, Digest, Entry, FinalityCertificate, Header, Location,
-    Machines, RelayHeader, Ruling, RulingKind, Signed, Signers, ValidatorSet, decode,
+    Arrival, BlockId, ChainName, Change, Closing, Digest, Entry, FinalityCertificate, Header,
+    Location, Machines, RelayHeader, Ruling, RulingKind, Signed, Signers, ValidatorSet, decode,
 };
 use lattice_relay::{Offence, State};
 use std::collections::BTreeMap;
@@ -45,6 +45,14 @@ pub struct Heritage {
     pub pending: Vec<Header>,
 }
 
+/// A block that a relay block makes final.
+pub struct Ruled {
+    pub header: Header,
+    pub ruling: Ruling,
+    /// Its place and its path under that relay block's `rulings`. The frozen rules do not give them.
+    pub path: Option<(u32, Vec<Digest>)>,
+}
+
 pub trait Replay {
     /// Goes on by a relay block that a quorum has certified, and gives the blocks that it makes final.
     fn apply(
@@ -52,9 +60,14 @@ pub trait Replay {
         old: &ValidatorSet,
         header: &RelayHeader,
         entries: &[u8],
-    ) -> anyhow::Result<Vec<(Header, Ruling)>>;
+    ) -> anyhow::Result<Vec<Ruled>>;
 
     fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)>;
+
+    fn chain_names(&self) -> Vec<ChainName>;
+
+    /// Of the blocks that were included, and have not ended.
+    fn pending_headers(&self) -> Vec<Header>;
 
     /// `None` in the versions that have no quick proofs.
     fn current(&self) -> Option<&State> {
@@ -91,9 +104,31 @@ pub fn snapshot(
     let replay: Box<dyn Replay> = if old.is_old() {
         Box::new(Machine::read(old, state, header.state)?)
     } else {
-        Box::new(decode(state).ok().filter(|it: &State| it.root() == header.state).context(FORGED)?)
+        let state = State::read_in(old, state).filter(|it| it.root_in(old) == header.state);
+        Box::new(state.context(FORGED)?)
     };
     Ok((header, replay))
+}
+
+/// The closing of the epoch before, if a snapshot has it. It is not verified, and this epoch may have closed too.
+pub fn closing_in_snapshot(old: &ValidatorSet, bytes: &[u8]) -> Option<Closing> {
+    let (_, state) = split(bytes)?;
+    if old.is_old() {
+        frozen::closing_in_state(state)
+    } else {
+        State::read_in(old, state)?.closing().cloned()
+    }
+}
+
+/// The same for a relay block's entries.
+pub fn closing_in_entries(old: &ValidatorSet, entries: &[u8]) -> Option<Closing> {
+    if old.is_old() {
+        return frozen::closing_in_entries(entries);
+    }
+    decode::<Vec<Entry>>(entries).ok()?.into_iter().find_map(|entry| {
+        let Entry::Change(change) = entry else { return None };
+        if let Change::Arrival(arrival) = *change { Some(arrival.closing()) } else { None }
+    })
 }
 
 impl Replay for State {
@@ -102,18 +137,35 @@ impl Replay for State {
         old: &ValidatorSet,
         header: &RelayHeader,
         entries: &[u8],
-    ) -> anyhow::Result<Vec<(Header, Ruling)>> {
+    ) -> anyhow::Result<Vec<Ruled>> {
         let entries: Vec<Entry> = decode(entries)?;
         let applied = State::apply(self, old, header.time_ms, &entries)?.in_view(header.view);
         let height = header.height;
-        ensure!(applied.state.root() == header.state, "relay block {height} gives another state");
+        ensure!(
+            applied.state.root_in(old) == header.state,
+            "relay block {height} gives another state"
+        );
         *self = applied.state;
-        let finals = applied.ruled.into_iter().filter(|it| it.ruling.kind == RulingKind::Final);
-        Ok(finals.map(|it| (it.header.body, it.ruling)).collect())
+        let tree = lattice_relay::Ruled::tree(&applied.ruled);
+        let all = (0..).step_by(2).zip(applied.ruled);
+        let finals =
+            all.filter(|(_, it)| it.ruling.kind == RulingKind::Final).map(|(index, it)| {
+                let path = Some((index, tree.path(index as usize)));
+                Ruled { header: it.header.body, ruling: it.ruling, path }
+            });
+        Ok(finals.collect())
+    }
+
+    fn chain_names(&self) -> Vec<ChainName> {
+        self.chains().map(|it| it.name.clone()).collect()
     }
 
     fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)> {
         self.chain(chain).map(|it| (it.finalized.number, it.finalized.id))
+    }
+
+    fn pending_headers(&self) -> Vec<Header> {
+        self.pending().map(|block| block.header.body.clone()).collect()
     }
 
     fn current(&self) -> Option<&State> {
@@ -142,7 +194,7 @@ impl Replay for State {
             randomness: awaited.randomness,
             closing: self.closing().cloned(),
             locations: self.locations().values().cloned().collect(),
-            pending: self.pending().map(|block| block.header.body.clone()).collect(),
+            pending: self.pending_headers(),
         })
     }
 }

@@ -3,7 +3,7 @@
 use crate::{
     account::{Account, named},
     evidence::{Block, Evidence},
-    replay::{self, Closed, Heritage, Replay},
+    replay::{self, Closed, Heritage, Replay, Ruled},
 };
 use anyhow::{Context, ensure};
 use lattice_protocol::{
@@ -86,7 +86,7 @@ impl Evidence {
     ///
     /// One that is only notarized counts, since liars may hold its finalization back. Every block that
     /// was finalized is among the ancestors of each notarized block of a later view.
-    fn path(&self) -> Vec<&Block> {
+    pub fn path(&self) -> Vec<&Block> {
         let base = self.base().2;
         let paths =
             self.certificates.values().rev().map(|it| Vec::from_iter(self.ancestry(it.block)));
@@ -99,20 +99,27 @@ impl Evidence {
         self.proofs.values().filter(|proof| proof.genesis == self.old.hash())
     }
 
+    /// That with which [`Self::path`] begins.
+    pub fn first_state(&self) -> anyhow::Result<Box<dyn Replay>> {
+        match &self.snapshot {
+            Some((_, bytes)) => Ok(replay::snapshot(&self.old, bytes)?.1),
+            None => replay::genesis(&self.old),
+        }
+    }
+
+    pub fn finalization(&self, header: &RelayHeader) -> Option<Finalization> {
+        let certificate = self.certificates.get(&(header.view, true, header.digest()))?;
+        Some(Finalization(certificate.bytes.slice(1..)))
+    }
+
     /// The state after [`Self::path`], and the blocks that it made final.
     pub fn replay(&self) -> anyhow::Result<Revived> {
-        let mut state = match &self.snapshot {
-            Some((_, bytes)) => replay::snapshot(&self.old, bytes)?.1,
-            None => replay::genesis(&self.old)?,
-        };
-        let (path, mut finals) = (self.path(), Vec::new());
-        let is_finalized =
-            |it: &RelayHeader| self.certificates.contains_key(&(it.view, true, it.digest()));
-        let sure = path.iter().rposition(|it| is_finalized(&it.header));
+        let (mut state, path, mut finals) = (self.first_state()?, self.path(), Vec::new());
+        let sure = path.iter().rposition(|it| self.finalization(&it.header).is_some());
         for (at, Block { header, entries }) in path.into_iter().enumerate() {
             let ruled = state.apply(&self.old, header, entries)?;
             let (ruled_ms, is_sure) = (header.time_ms, Some(at) <= sure);
-            finals.extend(ruled.into_iter().map(|(header, ruling)| Final {
+            finals.extend(ruled.into_iter().map(|Ruled { header, ruling, .. }| Final {
                 header,
                 ruling,
                 ruled_ms,

@@ -83,6 +83,8 @@ pub struct ChainInfo {
     #[serde(default)]
     pub granted_ms: u64,
     /// Null unless the network is in a shortage. Then no later block is taken until the chain's next turn.
+    // Without it, the bytes and the digest are those of version 4. See `Self::digest`.
+    #[borsh(skip)]
     #[serde(default)]
     pub granted_through: Option<u64>,
     /// What the owner's next chain update must carry.
@@ -144,8 +146,12 @@ pub struct UploadInfo {
 impl ChainInfo {
     /// The state root covers this, with no backers named, so a new field changes that format.
     pub fn digest(&self) -> Digest {
-        // Its kind is not that of the old versions, so no bytes can be read both ways.
-        self.old.as_ref().map_or_else(|| Digest::of("chain view", self), |old| old.digest())
+        // Each layout has its own kind, so no bytes can be read in two ways.
+        match (&self.old, self.granted_through) {
+            (Some(old), _) => old.digest(),
+            (None, None) => Digest::of("chain view", self),
+            (None, Some(through)) => Digest::of("chain view in a shortage", &(self, through)),
+        }
     }
 
     /// Whether this block must wait for its turn in a shortage.

@@ -22,7 +22,7 @@ pub struct Succession {
     pub epoch: u32,
     /// The hash of the genesis before it.
     pub predecessor: Digest,
-    /// The network's first epoch of version 4. Those before it run older programs. Absent in those.
+    /// The network's first epoch of version 4 or later. Absent in the epochs before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version_since: Option<u32>,
     /// The URLs of that epoch's validators. They are only hints, so the genesis hash leaves them out.
@@ -98,8 +98,8 @@ impl Succession {
             (genesis.version > format::FIRST_GENESIS.version, "have a version above 1"),
             (
                 self.version_since.map(|since| (1..=self.epoch).contains(&since))
-                    == (genesis.version == format::GENESIS.version).then_some(true),
-                "say since which epoch its network has version 4, if it has that version",
+                    == (genesis.version >= format::LINES_SINCE).then_some(true),
+                "say since which epoch its network has version 4 or later, if it has such a version",
             ),
             (
                 self.shares.iter().all(|shares| shares.digest() == genesis.nonce),
@@ -183,7 +183,7 @@ impl ValidatorSet {
         if self.is_old() { self.epoch().saturating_add(1) } else { own }
     }
 
-    /// Whether its chains come from a program of an earlier version, and so in [that format](crate::frozen).
+    /// Whether its chains come from a program of versions 1 to 3, and so in [that format](crate::frozen).
     pub fn follows_old(&self) -> bool {
         self.genesis()
             .follows

@@ -8,7 +8,9 @@ use serde::Deserialize;
 /// The protocol itself: ids, signed statements, the state and its rules. The genesis hash covers
 /// it, and every signature covers the genesis hash. This software runs only the newest version. It
 /// reads the others to verify their proofs, and to take their chains over.
-pub const GENESIS: Format = Format::new("genesis", 4).reading_from(2);
+pub const GENESIS: Format = Format::new("genesis", 5).reading_from(2);
+/// The first version of the genesis whose headers have lines, and whose blocks have quick proofs.
+pub const LINES_SINCE: u8 = 4;
 /// The proofs of its networks still verify. Nothing else of this software runs with one.
 pub const FIRST_GENESIS: Format = Format::new("genesis", 1);
 /// Version 1 has a header without lines.
@@ -22,14 +24,15 @@ pub const CEREMONY: Format = Format::new("ceremony", 2);
 /// A plan has the version of the genesis that it founds. Every letter is signed for a plan.
 pub const PLAN: Format = Format::new("plan", GENESIS.version);
 /// The handshake, and every message between validators.
-pub const MESH: Format = Format::new("peer protocol", 4);
-pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 4);
+pub const MESH: Format = Format::new("peer protocol", 5);
+/// One of version 4 gets this number when it is opened, since its envelopes may then have receipts.
+pub const GATEWAY_DISK: Format = Format::new("gateway's data directory", 5).reading_from(4);
 pub const GATEWAY_ARCHIVE: Format = Format::new("gateway's archive", 1);
 pub const VOTE_RECORD: Format = Format::new("record of votes", 1);
-pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 1);
-pub const SNAPSHOT: Format = Format::new("snapshot", 3);
+pub const RELAY_ARCHIVE: Format = Format::new("archive of relay blocks", 5);
+pub const SNAPSHOT: Format = Format::new("snapshot", 5);
 pub const CHUNKS: Format = Format::new("store of chunks", 4);
-pub const RECORDS: Format = Format::new("store of records", 1);
+pub const RECORDS: Format = Format::new("store of records", 5);
 pub const VERDICTS: Format = Format::new("store of verdicts", 2);
 pub const QUICK_VOTES: Format = Format::new("store of quick votes", 1);
 pub const UNTAKEN: Format = Format::new("file of untaken messages", 1);

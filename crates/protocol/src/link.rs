@@ -149,7 +149,7 @@ impl ValidatorSet {
     }
 
     /// The epoch before this one, for verifying its signatures and reading from its validators. Only
-    /// its hash, keys, links and URLs are its own.
+    /// its hash, keys, links and URLs are its own. Its version is the least that it can have.
     pub fn predecessor(&self) -> Option<Arc<Self>> {
         self.before().cloned()
     }
@@ -160,7 +160,7 @@ impl ValidatorSet {
             let (own, earlier) = links.split_last()?;
             let keys = exchanged(&self.genesis().keys(), &own.came, &own.left)?;
             let version = match self.lineage.version_since {
-                Some(since) if since < own.epoch => format::GENESIS.version,
+                Some(since) if since < own.epoch => format::LINES_SINCE,
                 _ if self.lineage.is_carried => format::FIRST_GENESIS.version,
                 _ => format::GENESIS.oldest,
             };

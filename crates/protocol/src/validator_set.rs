@@ -142,7 +142,7 @@ impl ValidatorSet {
     /// Whether this epoch runs a version from 1 to 3. That is known of this epoch's ancestors too. An
     /// epoch that is reached from an old one by a link counts as old, since a link names no version.
     pub fn is_old(&self) -> bool {
-        self.genesis.version < crate::format::GENESIS.version
+        self.genesis.version < crate::format::LINES_SINCE
     }
 
     pub fn params(&self) -> &Params {

@@ -1,9 +1,9 @@
-//! What the programs of versions 2 and 3 have signed still verifies. They made `golden/release-*` themselves.
+//! What the programs of versions 2 to 4 have signed still verifies. They made `golden/release-*` themselves.
 
 use lattice_protocol::*;
 use std::sync::Arc;
 
-const RELEASES: [u8; 2] = [2, 3];
+const RELEASES: [u8; 3] = [2, 3, 4];
 
 fn golden(version: u8, name: &str) -> Vec<u8> {
     let root = env!("CARGO_MANIFEST_DIR");
@@ -24,10 +24,22 @@ fn their_proofs_verify_in_their_epoch_and_from_the_one_before() {
             let set = genesis(version, &format!("{trusted}genesis.json"));
             let proof: Proof =
                 parse_exactly(&golden(version, &format!("{proof}proof.json"))).unwrap();
-            assert!(proof.header.is_old() && proof.header.mail.is_some());
+            assert!(proof.header.is_old() == (version < 4) && proof.header.mail.is_some());
             assert_eq!(proof.verify(&set), Ok(proof.ruling.block));
             assert_eq!(decode::<Header>(&encode(&proof.header)).unwrap(), proof.header);
         }
+    }
+}
+
+#[test]
+fn quick_proofs_of_version_4_verify() {
+    for (trusted, proof) in [("", ""), ("", "next."), ("next.", "next.")] {
+        let proof: QuickProof =
+            parse_exactly(&golden(4, &format!("{proof}quick.proof.json"))).unwrap();
+        assert_eq!(
+            proof.verify(&genesis(4, &format!("{trusted}genesis.json"))),
+            Ok(proof.header.id())
+        );
     }
 }
 
@@ -47,7 +59,7 @@ fn their_proofs_of_a_chain_verify_unless_they_are_changed() {
         let proof: ChainProof = serde_json::from_slice(&file).unwrap();
         assert_eq!(proof.verify(&set), Ok(()));
         let restated: ChainProof = serde_json::from_value(serde_json::json!(proof)).unwrap();
-        assert_eq!(restated.verify(&set), Err(ProofError::NotInState));
+        assert_eq!(restated.verify(&set).err(), (version < 4).then_some(ProofError::NotInState));
         json["chain"]["final"]["number"] = 7.into();
         let forged: ChainProof = serde_json::from_value(json).unwrap();
         assert_eq!(forged.verify(&set), Err(ProofError::NotInState));

@@ -207,11 +207,15 @@ pub(crate) type Chains = Shared<BTreeMap<ChainName, Shared<Chain>>>;
 
 /// The chains as a snapshot has them: each module once, and then the chains that name them.
 pub(crate) fn write_chains<W: io::Write>(chains: &Chains, writer: &mut W) -> io::Result<()> {
+    (modules_of(chains), chains).serialize(writer)
+}
+
+pub(crate) fn modules_of(chains: &Chains) -> Vec<&Bytes> {
     let scheduled = chains.values().flat_map(|chain| chain.all_rules());
     let tried = chains.values().flat_map(|chain| &chain.lapses.on_trial).map(|(_, rules)| rules);
     let modules: BTreeMap<_, _> =
         scheduled.chain(tried).map(|it| (it.module_hash, &it.rules.module)).collect();
-    (Vec::from_iter(modules.into_values()), chains).serialize(writer)
+    modules.into_values().collect()
 }
 
 pub(crate) fn read_chains<R: io::Read>(reader: &mut R) -> io::Result<Chains> {

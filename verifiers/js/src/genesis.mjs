@@ -36,7 +36,7 @@ function readCurrent(source) {
   const { epoch, predecessor, version_since: since, seats, opening } = follows;
   ensure(
     since === null ? isOld : !isOld && since >= 1 && since <= epoch,
-    "it must say since which epoch its network has version 4, if it has that version",
+    "it must say since which epoch its network has version 4 or later, if it has such a version",
   );
   const former = seats?.predecessor_keys ?? validators;
   ensure(
@@ -68,8 +68,8 @@ export function readUnchecked(file) {
     const { plain, ...json } = parseJson(file);
     const { version } = plain;
     ensure(
-      typeof version !== "number" || [1, 2, 3, 4].includes(version),
-      `it has format version ${version}, and this software reads only 1 to 4`,
+      typeof version !== "number" || [1, 2, 3, 4, 5].includes(version),
+      `it has format version ${version}, and this software reads only 1 to 5`,
     );
     const read = version === 1 ? readFirstRelease : readCurrent;
     const [{ validators: keys, beacon_key }, own] = read({ ...json, path: "", isExact: false });

@@ -30,12 +30,14 @@ test("it agrees with every vector", async () => {
   assert.ok(played > 400);
 });
 
-test("it verifies what the programs of versions 2 and 3 have proven", () => {
-  for (const folder of ["../release-2/", "../release-3/"]) {
+test("it verifies what the programs of versions 2 to 4 have proven", () => {
+  for (const folder of ["../release-2/", "../release-3/", "../release-4/"]) {
     const first = readGenesis(read(`${folder}genesis.json`));
     const next = readGenesis(read(`${folder}next.genesis.json`));
-    assert.equal(verify(first, read(`${folder}proof.json`)).epoch, 1);
-    for (const trusted of [first, next]) assert.equal(verify(trusted, read(`${folder}next.proof.json`)).epoch, 2);
+    for (const name of folder.includes("4") ? ["proof.json", "quick.proof.json"] : ["proof.json"]) {
+      assert.equal(verify(first, read(`${folder}${name}`)).epoch, 1);
+      for (const trusted of [first, next]) assert.equal(verify(trusted, read(`${folder}next.${name}`)).epoch, 2);
+    }
   }
 });
 

@@ -105,8 +105,12 @@ pub fn run(Args { step, json }: Args) -> anyhow::Result<()> {
     match step {
         Step::Join(join) => join.run(output, &progress),
         Step::Prove { meeting: Meeting { genesis, folder }, sources } => {
-            let numbers =
-                lattice_migrate::hand_in(network::of_any_release(&genesis)?, &folder, &sources)?;
+            let numbers = lattice_migrate::hand_in(
+                network::of_any_release(&genesis)?,
+                &folder,
+                &sources,
+                &progress,
+            )?;
             let lines =
                 numbers.iter().map(|(chain, number)| format!("{chain} #{number} is handed in"));
             output.print(
@@ -156,16 +160,7 @@ pub fn run(Args { step, json }: Args) -> anyhow::Result<()> {
                 (&folders, &archives),
                 &progress,
             )?;
-            let lines = all.iter().map(|(chain, it)| {
-                let lost = (!it.without_bundle.is_empty())
-                    .then(|| format!("; too few chunks of {:?}", it.without_bundle));
-                format!(
-                    "{chain}: {} proofs and {} bundles{}",
-                    it.proofs,
-                    it.bundles,
-                    lost.unwrap_or_default()
-                )
-            });
+            let lines = all.iter().map(|(chain, exported)| format!("{chain}: {exported}"));
             output.print(&all, lines_or(lines, "these folders hold no block"))
         }
     }

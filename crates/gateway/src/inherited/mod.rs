@@ -133,6 +133,20 @@ impl Inheritance {
         self.books.lock().queue.clone().into_iter().collect()
     }
 
+    /// For a gateway that is stopped.
+    pub fn drop_from(&self, folder: &Folder, first: u64) -> Result<(), DiskError> {
+        // From the top, so that a crash leaves no gap.
+        for ((number, id), header) in self.queued().into_iter().rev().filter(|it| it.0.0 >= first) {
+            let reason = Some("an operator has dropped it".into());
+            let end =
+                header.map(|it| BlockStatus { reason, ..BlockStatus::new(&it, Stage::Dropped) });
+            end.iter().try_for_each(|end| write_end(folder, end))?;
+            folder.remove(&path(&folder.root, "queue", number, id))?;
+            self.books.lock().queue.remove(&(number, id));
+        }
+        Ok(())
+    }
+
     pub fn first_queued(&self) -> Option<u64> {
         self.books.lock().queue.keys().next().map(|it| it.0)
     }

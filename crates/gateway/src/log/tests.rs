@@ -180,3 +180,20 @@ fn a_directory_of_another_version_is_refused_as_such() {
         assert!(error.to_string().contains(words), "{error}");
     }
 }
+
+#[test]
+fn a_directory_of_version_4_keeps_its_records_and_gets_the_new_number() {
+    let (machine, chain) = (Machine::new(), chain(0));
+    let (owner, set) = (machine.folder("owner"), &machine.net.validator_set);
+    let [new, old] = [5, 4].map(|version| format!("{version} {} {chain}\n", set.hash()));
+    machine.start().0.write_now(&machine.post("block")).unwrap();
+    let records = machine.start().1;
+    // The second is what a first start leaves if it is cut short.
+    for written in [&old[..], &old[..9]] {
+        fs::write(&owner, written).unwrap();
+        assert_eq!(crate::folder::awaits_upgrade(machine.root.path(), set, &chain), written == old);
+        let (log, read) = machine.start();
+        assert_eq!((log.folder.tag(), &read), (Digest::of("gateway's owner", &old), &records));
+        assert_eq!(fs::read_to_string(&owner).unwrap(), new);
+    }
+}

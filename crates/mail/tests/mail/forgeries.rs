@@ -99,6 +99,25 @@ fn only_a_final_block_sends() {
 }
 
 #[test]
+fn a_tip_that_was_proven_in_a_shortage_survives_its_encoding_and_no_change() {
+    let mut world = World::new(4, 2);
+    let Final { proof, opened } = world.make(0, &send(1, &["a"]), &[]);
+    let usual = world.net.state.chain(&chain(0)).unwrap().info();
+    let proven = world.net.chain_proof(&ChainInfo { granted_through: Some(7), ..usual.clone() }, 9);
+    for granted_through in [Some(7), Some(8), None] {
+        let chain_proof =
+            ChainProof { chain: ChainInfo { granted_through, ..usual.clone() }, ..proven.clone() };
+        let letter =
+            opened.letter(&chain(1), Finality::of_tip(1, proof.header.clone(), chain_proof));
+        let read: Letter = decode(&encode(&letter.unwrap())).unwrap();
+        assert_eq!(
+            read.verify(&world.net.validator_set, &chain(1)).is_ok(),
+            granted_through == Some(7)
+        );
+    }
+}
+
+#[test]
 fn a_padded_proof_is_paid_for_and_no_producer_chooses_it() {
     let mut world = World::new(4, 2);
     let Final { mut proof, opened } = world.make(0, &send(1, &["a"]), &[]);

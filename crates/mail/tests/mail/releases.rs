@@ -1,4 +1,4 @@
-//! Bundles that the programs of versions 2 and 3 have made.
+//! Bundles that the programs of versions 2 to 4 have made.
 
 use lattice_mail::Opened;
 use lattice_protocol::{Proof, ValidatorSet};
@@ -6,7 +6,7 @@ use lattice_protocol::{Proof, ValidatorSet};
 /// Its letter is from an idle chain, and so rests on a proof of that chain's tip.
 #[test]
 fn an_old_envelope_opens_and_its_letter_verifies() {
-    for version in [2, 3] {
+    for version in [2, 3, 4] {
         let folder = format!("{}/../../golden/release-{version}", env!("CARGO_MANIFEST_DIR"));
         let read = |name: &str| std::fs::read(format!("{folder}/next.{name}")).unwrap();
         let set = ValidatorSet::from_json(&read("genesis.json")).unwrap();

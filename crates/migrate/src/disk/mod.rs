@@ -10,14 +10,14 @@ use crate::{
     certificate::Certificate,
     evidence::{Block, Evidence, Item},
     frozen::{FirstHeader, KeySigned},
-    replay::Closed,
+    replay::{self, Closed},
 };
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_protocol::{
-    ChainName, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling, RulingKind,
+    ChainName, Closing, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling, RulingKind,
     ValidatorSet, decode,
 };
 use lattice_relay::ProvenOffence;
@@ -144,13 +144,8 @@ impl DataFolder {
     pub fn evidence(&self, progress: &Progress) -> anyhow::Result<Evidence> {
         let mut evidence = Evidence::new(self.old.clone());
         progress.say("reading the relay chain");
-        let mut snapshots = Vec::new();
-        self.store("log-snapshots")?.read_all(|_, value| {
-            snapshots.push(value);
-            Ok(())
-        })?;
-        for snapshot in snapshots.into_iter().rev() {
-            unless_closed(evidence.add(Item::Snapshot(snapshot.into())))?;
+        for snapshot in self.snapshots()? {
+            unless_closed(evidence.add(Item::Snapshot(snapshot)))?;
         }
         self.add_relay_blocks(&mut evidence)?;
         self.add_rulings(&mut evidence, progress)?;
@@ -160,7 +155,32 @@ impl DataFolder {
         Ok(evidence)
     }
 
-    fn add_relay_blocks(&self, evidence: &mut Evidence) -> anyhow::Result<()> {
+    /// Newest first.
+    pub fn snapshots(&self) -> anyhow::Result<Vec<Bytes>> {
+        let mut all = Vec::new();
+        self.store("log-snapshots")?.read_all(|_, value| {
+            all.insert(0, value.into());
+            Ok(())
+        })?;
+        Ok(all)
+    }
+
+    /// Looks for the closing of the epoch before, which no genesis has, and every proof's last link needs.
+    pub fn learn_closing(&self) -> anyhow::Result<()> {
+        let learn =
+            |found: Option<Closing>| found.is_some_and(|it| self.old.learn_closing(&it).is_ok());
+        let has_it = |snapshot: &Bytes| learn(replay::closing_in_snapshot(&self.old, snapshot));
+        if self.old.is_linked() || self.snapshots()?.iter().any(has_it) {
+            return Ok(());
+        }
+        self.store("log-blocks")?.read_all(|_, value| {
+            let block = Block::read(&value.into()).filter(|_| !self.old.is_linked());
+            learn(block.and_then(|it| replay::closing_in_entries(&self.old, &it.entries)));
+            Ok(())
+        })
+    }
+
+    pub fn add_relay_blocks(&self, evidence: &mut Evidence) -> anyhow::Result<()> {
         let (mut blocks, base) = (BTreeMap::new(), evidence.base().0);
         let mut certificates = votes::read(&self.path.join("log-record"))?.certificates;
         self.store("log-blocks")?.read_all(|key, value| {

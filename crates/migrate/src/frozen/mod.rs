@@ -15,21 +15,31 @@ mod vectors;
 
 pub(crate) use machine::Machine;
 pub(crate) use shapes::{FirstHeader, KeySigned};
+pub(crate) use snapshot_3::closing_in_state;
 
-use crate::replay::{Closed, FORGED, Heritage, Replay};
+use crate::replay::{Closed, FORGED, Heritage, Replay, Ruled};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use chain::{Chain, Modules};
 use entries::{Change, Entry, FirstEntry};
 use lattice_protocol::{
-    BlockId, ChainName, Digest, Header, Limits, Machines, RelayHeader, Reservation, Ruling,
-    ValidatorSet, decode, encode, frozen::Rules,
+    BlockId, ChainName, Closing, Digest, Handover, Header, Limits, Machines, RelayHeader,
+    Reservation, ValidatorSet, decode, encode, frozen::Rules,
 };
 use machine::Block;
 use orders::{Order, Registration, Reserved};
 
 /// How much of a pause between relay blocks counts as steady time, beyond the network's pace.
 const SLACK_MS: u64 = 750;
+
+pub(crate) fn closing_in_entries(entries: &[u8]) -> Option<Closing> {
+    decode::<Vec<Entry>>(entries).ok()?.into_iter().find_map(|entry| {
+        let Entry::Change(Change::Arrival(seal, (disabled, [leaves, state]), _)) = entry else {
+            return None;
+        };
+        Some(Closing { handover: Handover { disabled, leaves, state }.digest(), seal })
+    })
+}
 
 impl Machine {
     fn empty(old: &ValidatorSet) -> Self {
@@ -145,7 +155,7 @@ impl Replay for Machine {
         _: &ValidatorSet,
         header: &RelayHeader,
         entries: &[u8],
-    ) -> anyhow::Result<Vec<(Header, Ruling)>> {
+    ) -> anyhow::Result<Vec<Ruled>> {
         self.steady_ms += header.time_ms.saturating_sub(self.time_ms).min(self.longest_step_ms);
         (self.height, self.time_ms) = (header.height, header.time_ms);
         let unread = || format!("relay block {} is not of version {}", header.height, self.version);
@@ -156,11 +166,23 @@ impl Replay for Machine {
             let all: Vec<Entry> = decode(entries).with_context(unread)?;
             all.into_iter().try_for_each(|entry| self.enter(entry))?;
         }
-        Ok(self.finish())
+        Ok(self
+            .finish()
+            .into_iter()
+            .map(|(header, ruling)| Ruled { header, ruling, path: None })
+            .collect())
+    }
+
+    fn chain_names(&self) -> Vec<ChainName> {
+        self.chains.keys().cloned().collect()
     }
 
     fn tip(&self, chain: &ChainName) -> Option<(u64, BlockId)> {
         self.chains.get(chain).map(|it| (it.finalized.number, it.finalized.id))
+    }
+
+    fn pending_headers(&self) -> Vec<Header> {
+        self.pending.values().map(|block| block.header.clone()).collect()
     }
 
     fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool {
@@ -201,7 +223,7 @@ impl Replay for Machine {
             randomness: self.randomness,
             closing: self.closing.clone(),
             locations: decode(&encode(&Vec::from_iter(self.locations.values())))?,
-            pending: self.pending.values().map(|block| block.header.clone()).collect(),
+            pending: self.pending_headers(),
         })
     }
 }

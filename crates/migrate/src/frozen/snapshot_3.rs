@@ -25,6 +25,18 @@ type Adoption = (Proposal, Digest, u16, u64, Bytes);
 type Milestone = ([u64; 3], Vec<(ChainName, u64)>);
 type Page = ([u64; 2], Option<(u64, Digest, u64)>, Vec<(BlockId, u64, bool)>);
 type Held = (Vec<(BlockId, u64)>, Vec<(ChainName, u64)>);
+type Blocks = ([u64; 2], Vec<(u64, Edition)>, [Vec<(u64, Pending)>; 2], Vec<(u16, Vec<Votes>)>);
+/// All that comes before the changes.
+type Front = ([u64; 5], (Groups, Leaders, Signers), Chains, Blocks);
+type Changes = (Vec<(u16, (Endorsement, u64))>, Phase, Option<(Chains, Progress)>);
+
+#[derive(BorshDeserialize)]
+#[allow(dead_code, reason = "a closed epoch's part is skipped by its shape")]
+enum Phase {
+    Open(u64),
+    Adopted(Adoption),
+    Closed((Proposal, Digest, Vec<String>), Vec<(ChainName, Bytes)>, Option<(u8, u64)>),
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Pending {
@@ -88,15 +100,19 @@ fn hash_chains(chains: &[(ChainName, Chain)], modules: &Modules) -> Digest {
     hash(&list(chains, |(name, chain)| (name, chain.leaf(modules))))
 }
 
+pub fn closing_in_state(mut state: &[u8]) -> Option<Closing> {
+    let (_, (.., arrivals)): (Front, Changes) = take(&mut state).ok()?;
+    arrivals?.1.closing
+}
+
 /// Gives what the root has of them.
 fn read_changes(rest: &mut &[u8], machine: &mut Machine) -> anyhow::Result<Vec<u8>> {
-    let endorsements: Vec<(u16, (Endorsement, u64))> = take(rest)?;
-    let phase = match take(rest)? {
-        0_u8 => lattice_protocol::encode(&(0_u8, take::<u64>(rest)?)),
-        1 => lattice_protocol::encode(&(1_u8, hash(&take::<Adoption>(rest)?))),
-        _ => bail!(Closed),
+    let (endorsements, phase, arrivals): Changes = take(rest)?;
+    let phase = match phase {
+        Phase::Open(from_ms) => lattice_protocol::encode(&(0_u8, from_ms)),
+        Phase::Adopted(adoption) => lattice_protocol::encode(&(1_u8, hash(&adoption))),
+        Phase::Closed(..) => bail!(Closed),
     };
-    let arrivals: Option<(Chains, Progress)> = take(rest)?;
     ensure!(arrivals.iter().all(|it| it.1.settled.is_some() && it.0.1.is_empty()), Unsettled);
     let locations: Vec<(u16, Signed<Location>)> = take(rest)?;
     let none_away = hash_chains(&[], &Modules::new());
@@ -109,12 +125,9 @@ fn read_changes(rest: &mut &[u8], machine: &mut Machine) -> anyhow::Result<Vec<u
 
 /// Anybody may have written it, so nothing is built from it before it has given the `certified` root.
 pub fn read(rest: &mut &[u8], certified: Digest, mut machine: Machine) -> anyhow::Result<Machine> {
-    let counts @ [height, steady_ms, time_ms, next_serial, dropped]: [u64; 5] = take(rest)?;
-    let (groups, leaders, disabled): (Groups, Leaders, Signers) = take(rest)?;
-    let (modules, mut chains): Chains = take(rest)?;
-    let (tickets, editions): ([u64; 2], Vec<(u64, Edition)>) = take(rest)?;
-    let [pending, trials]: [Vec<(u64, Pending)>; 2] = take(rest)?;
-    let ballots: Vec<(u16, Vec<Votes>)> = take(rest)?;
+    let (counts, (groups, leaders, disabled), (modules, mut chains), blocks): Front = take(rest)?;
+    let [height, steady_ms, time_ms, next_serial, dropped] = counts;
+    let (tickets, editions, [pending, trials], ballots) = blocks;
     let changes = read_changes(rest, &mut machine)?;
     let readers: Vec<(u16, Digest)> = take(rest)?;
     let (disputes, offences): (Vec<EndedDispute>, Vec<Offence>) = take(rest)?;

@@ -1,10 +1,11 @@
 use super::{Stopped, arrived, each_version, quiet};
 use crate::{disk::files_in, export, hand_in, move_gateway, status};
+use lattice_gateway::{Listed, Queue};
 use lattice_protocol::{BlockId, ChainName, Proof};
 use serde_json::{Value, json};
 use std::fs;
 
-fn busy() -> ChainName {
+pub fn busy() -> ChainName {
     "busy".parse().unwrap()
 }
 
@@ -134,7 +135,10 @@ fn an_export_has_every_final_block_and_its_proofs_can_be_handed_in() {
                 &file[file.len() - 50..]
             ));
         }
-        assert_eq!(hand_in(stopped.old.clone(), &stopped.root, &[root]).unwrap()[&busy()], tip);
+        assert_eq!(
+            hand_in(stopped.old.clone(), &stopped.root, &[root], &quiet()).unwrap()[&busy()],
+            tip
+        );
         let seen = status(stopped.old.clone(), &stopped.root).unwrap();
         assert!(seen.missing.len() == 4 && !seen.is_chosen && seen.account.tips[&busy()].0 == tip);
     }
@@ -142,7 +146,7 @@ fn an_export_has_every_final_block_and_its_proofs_can_be_handed_in() {
 
 #[test]
 fn a_gateways_queue_crosses_and_a_damaged_block_keeps_its_place() {
-    for stopped in each_version() {
+    for stopped in (1..=3).map(Stopped::of_version) {
         let (new, _) = stopped.closed(&stopped.successor());
         let (old, moved) = (stopped.root.join("gateway"), stopped.root.join("moved"));
         let queue = files_in(&old.join("queue")).unwrap();
@@ -169,4 +173,18 @@ fn a_gateways_queue_crosses_and_a_damaged_block_keeps_its_place() {
                 && lattice_gateway::vet_format(&old).is_err()
         );
     }
+}
+
+/// Bug 4038.
+#[test]
+fn an_operator_can_list_and_shorten_a_queue_that_has_crossed() {
+    let stopped = Stopped::of_version(3);
+    let (old, moved) = (stopped.root.join("gateway"), stopped.root.join("moved"));
+    move_gateway((&old, &moved), &stopped.closed(&stopped.successor()).0).unwrap();
+    let numbers = |all: Vec<Listed>| Vec::from_iter(all.iter().map(|it| it.number));
+    let open = || Queue::open(&moved).unwrap();
+    assert_eq!(numbers(open().list()), [4, 5, 6, 7, 8, 9]);
+    assert_eq!(numbers(open().drop_from(7).unwrap()), [7, 8, 9]);
+    assert_eq!(numbers(open().list()), [4, 5, 6]);
+    assert_eq!(files_in(&moved.join("inherited/dead")).unwrap().len(), 3);
 }

@@ -3,9 +3,11 @@
 //! orders and blocks came after the snapshots.
 
 mod folders;
+mod lacks;
 mod liars;
 mod promised;
 mod unsettled;
+mod version_4;
 
 use crate::{
     Progress, certificate::ClosingVote, disk::DataFolder, evidence::Evidence, successor::Successor,
@@ -36,7 +38,7 @@ fn quiet() -> Progress {
 
 /// Each in a copy of its own, since an open folder is locked.
 fn each_version() -> impl Iterator<Item = Stopped> {
-    (1..=3).map(Stopped::of_version)
+    (1..=4).map(Stopped::of_version)
 }
 
 impl Stopped {

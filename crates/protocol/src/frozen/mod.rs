@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | 1 | d7b9d78 | its genesis, and a header of eight fields |
 //! | 2 and 3 | 17f47d9e and aaa20719 | a header and a tip without a line, and a chain's record and terms |
+//! | 4 | dbfcd1be | its state and a chain's record, which `relay/src/change/version_4.rs` reads |
 //!
 //! Whatever else they signed still has its layout today: the rest of the genesis, allowances,
 //! relay headers, rulings, finalizations and witnesses. `golden/release-*` pins those. Before you change one, copy it here.

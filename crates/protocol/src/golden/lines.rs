@@ -19,6 +19,12 @@ pub fn add(vectors: &mut Vectors) {
     vectors.valid("from version 2 to the second epoch of version 4", ["unlined", "lined-later"]);
     vectors.valid("within version 4", ["lined", "lined"]);
     vectors.valid("from one epoch of version 4 to the next", ["lined", "lined-later"]);
+    let fifth = later.next_of_version(5, 0, 1);
+    vectors.genesis("fifth", &fifth.file);
+    vectors.proof("fifth", &fifth.proof());
+    for trusted in ["unlined", "lined", "fifth"] {
+        vectors.valid(&format!("to version 5 from the genesis {trusted}"), [trusted, "fifth"]);
+    }
 
     let mail = Mail {
         parent_mailbox: hash("parent mailbox"),

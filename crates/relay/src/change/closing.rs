@@ -89,7 +89,10 @@ impl State {
     /// Commits to the whole state. A closed epoch's has another form, so that no chain's proof can
     /// pass off a stale tip as the newest.
     pub fn root(&self) -> Digest {
-        let open_root = self.open_root();
+        self.root_over(self.open_root())
+    }
+
+    pub(super) fn root_over(&self, open_root: Digest) -> Digest {
         self.closed().map_or(open_root, |closed| {
             Closing::root(closed.successor.hash, closed.handover(self, open_root).digest())
         })
@@ -173,7 +176,7 @@ impl Draft<'_> {
         }
         for (name, chain) in self.state.chains.iter() {
             if chain.may_move() && !leaves.0.contains_key(name) {
-                leaves.edit().0.insert(name.clone(), record::leaf(chain));
+                leaves.edit().0.insert(name.clone(), record::leaf(self.validator_set, chain));
             }
         }
     }

@@ -18,6 +18,7 @@ mod roll;
 #[cfg(feature = "testing")]
 mod testing;
 mod turn;
+mod version_4;
 
 use crate::{
     Refusal, Rejection, State,
@@ -90,8 +91,14 @@ impl Changes {
 
 impl Commit for Changes {
     fn commit(&self, out: &mut Vec<u8>) {
-        let Self { endorsements, phase, arrivals, locations, turns } = self;
-        turns.commit(out);
+        self.turns.commit(out);
+        self.commit_without_turns(out);
+    }
+}
+
+impl Changes {
+    fn commit_without_turns(&self, out: &mut Vec<u8>) {
+        let Self { endorsements, phase, arrivals, locations, turns: _ } = self;
         endorsements.commit(out);
         locations.commit(out);
         match phase {

@@ -1,6 +1,6 @@
 //! What of a chain crosses into the next epoch.
 
-use super::old_record;
+use super::{old_record, version_4};
 use crate::{
     Chain, Rejection, State,
     modules::{Chains, read_chains, write_chains},
@@ -8,6 +8,9 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_protocol::{Registration, Rules, ValidatorSet, decode, encode};
+
+/// What an opening's records begin with. Those of version 4 begin with a number of modules, which is lower.
+const MARK: [u8; 4] = [5, u8::MAX, u8::MAX, u8::MAX];
 
 impl Chain {
     /// The chain as the next epoch gets it. What is not copied here begins anew there: its buckets,
@@ -54,8 +57,11 @@ impl Chain {
 /// Every chain with its modules, and then the roll, for an opening.
 pub(super) fn freeze(state: &State, validator_set: &ValidatorSet) -> Bytes {
     let chains = state.chains().map(|it| (it.name.clone(), Shared::new(it.handed_over())));
-    let mut records = Vec::new();
-    write_chains(&Shared::new(chains.collect()), &mut records).expect("it is written to memory");
+    let (chains, mut records) = (Shared::new(chains.collect()), Vec::from(MARK));
+    if version_4::runs(validator_set) {
+        return version_4::freeze(&chains);
+    }
+    write_chains(&chains, &mut records).expect("it is written to memory");
     records.extend(state.frozen_roll(validator_set));
     records.into()
 }
@@ -63,21 +69,23 @@ pub(super) fn freeze(state: &State, validator_set: &ValidatorSet) -> Bytes {
 /// The chains, and what follows them. An earlier version has no roll.
 pub(super) fn thaw<'a>(
     validator_set: &ValidatorSet,
-    mut records: &'a [u8],
+    records: &'a [u8],
 ) -> Result<(Chains, Option<&'a [u8]>), Rejection> {
     let chains = if validator_set.follows_old() {
         old_record::thaw(records).map(|chains| (chains, None))
-    } else {
+    } else if let Some(mut records) = records.strip_prefix(&MARK) {
         read_chains(&mut records).ok().map(|chains| (chains, Some(records)))
+    } else {
+        version_4::thaw(validator_set, records).map(|chains| (chains, None))
     };
     chains.ok_or(Rejection::OutOfRange("the opening's list of chains"))
 }
 
 /// Modules and uploads cannot change after an adoption, so only the opening has them.
-pub(super) fn leaf(old: &Chain) -> Bytes {
+pub(super) fn leaf(validator_set: &ValidatorSet, old: &Chain) -> Bytes {
     let mut chain = old.handed_over();
     chain.upload = None;
-    encode(&chain).into()
+    if version_4::runs(validator_set) { version_4::record(&chain) } else { encode(&chain) }.into()
 }
 
 /// The chain of a `leaf`, with what it lacks taken from the same chain in the opening.
@@ -85,7 +93,9 @@ pub(super) fn arrived(validator_set: &ValidatorSet, leaf: &[u8], awaited: &Chain
     if validator_set.follows_old() {
         return old_record::arrived(leaf, awaited);
     }
-    let mut chain: Chain = decode(leaf).ok().filter(|it: &Chain| it.name == awaited.name)?;
+    let is_marked = validator_set.genesis().follows.as_ref()?.records.starts_with(&MARK);
+    let chain = if is_marked { decode(leaf).ok() } else { version_4::arrived(validator_set, leaf) };
+    let mut chain = chain.filter(|it: &Chain| it.name == awaited.name)?;
     for rules in chain.schedule.all_mut() {
         *rules = awaited.all_rules().find(|whole| whole.hash == rules.hash)?.clone();
     }

@@ -28,6 +28,15 @@ pub(crate) struct Loan {
     pub(super) ration: Option<Ration>,
 }
 
+impl Loan {
+    /// All but its ration, and that.
+    pub fn parts(&self) -> ((Work, [u64; 4]), Option<Ration>) {
+        let Self { grant, turn_ms, borrowed_ms, bytes_paid_ms, distrusted_until_ms, ration } =
+            *self;
+        ((grant, [turn_ms, borrowed_ms, bytes_paid_ms, distrusted_until_ms]), ration)
+    }
+}
+
 impl Chain {
     pub fn may_borrow(&self) -> bool {
         self.burst >= BORROWING_BURST

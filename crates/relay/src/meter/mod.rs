@@ -17,7 +17,7 @@ pub use loan::{BORROWING_BURST, SAVINGS_MS};
 use crate::{Chain, State, work::Work};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lattice_protocol::{ChainName, Header, ValidatorSet, window};
-use shortage::Shortage;
+pub(crate) use shortage::Shortage;
 use std::collections::BTreeSet;
 
 /// Every block may run for twice what it declares, so the pool has only the time that the registrar sells.

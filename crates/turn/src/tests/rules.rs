@@ -136,7 +136,7 @@ fn a_validator_that_runs_answers_its_dismissal() {
 #[test]
 fn terms_of_a_later_version_give_no_charter_and_say_so() {
     let mut net = Net::new(4, 0);
-    let later = Settings { version: 5, ..Settings::of(net.validator_set.genesis()) };
+    let later = Settings { version: 6, ..Settings::of(net.validator_set.genesis()) };
     let wish = Wish::Accept(Some(Terms::new(&later, 4)));
     net.step(&Vec::from_iter(net.everyone().map(|it| net.request(it, wish.clone()))));
     net.step(&[Step::Call(1).into()]);
