@@ -143,7 +143,7 @@ pub async fn voucher(
         }
     };
     // Only now has it the inclusion of any block that an earlier run has locked.
-    let state = if hint || early { state } else { api.beyond_own_locks(&name).await? };
+    let state = if hint || early { state } else { api.beyond_own_locks(state, &name).await? };
     // A chain that is on its way from the last epoch is not absent.
     let is_sure = state.moved_to().is_none() && state.knows_of(&name);
     let voucher = EarlyVoucher { voucher: of(&state), is_early: false, outlines };

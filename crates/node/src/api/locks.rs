@@ -3,7 +3,6 @@
 use super::{Api, problems};
 use axum::{Json, extract::State};
 use lattice_client::{Doubt, LockSurvey};
-use lattice_consensus::Finalized;
 use lattice_http::{Problem, server::Subject, wire::Locks};
 use lattice_protocol::ChainName;
 use lattice_relay::State as RelayState;
@@ -22,19 +21,23 @@ pub async fn locks(State(api): State<Arc<Api>>) -> Result<Json<Locks>, Problem> 
 }
 
 impl Api {
-    /// A state with the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
+    /// This state or a later one, with the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
     /// member that has locked each block with a quick proof.
     pub(super) async fn beyond_own_locks(
         &self,
+        state: Arc<RelayState>,
         chain: &ChainName,
     ) -> Result<Arc<RelayState>, Problem> {
         let (height, numbers) = self.validator.locks().ok_or_else(problems::not_synced)?;
         let locked = numbers.get(chain).copied().unwrap_or(0);
-        let is_ruled = |it: &Finalized| {
-            let pending = pending(&it.state, Subject::Chain(chain));
-            it.header.height >= height && pending.iter().all(|(_, [first, _])| *first > locked)
+        let is_ruled = |state: &RelayState| {
+            let pending = pending(state, Subject::Chain(chain));
+            state.height() >= height && pending.iter().all(|(_, [first, _])| *first > locked)
         };
-        let ruled = self.newest_that(self.patience(), is_ruled);
+        if is_ruled(&state) {
+            return Ok(state);
+        }
+        let ruled = self.newest_that(self.patience(), |it| is_ruled(&it.state));
         let ruled = self.limits.waits.take(1)?.hold(ruled).await?;
         Ok(ruled.ok_or_else(problems::not_synced)?.state.clone())
     }
