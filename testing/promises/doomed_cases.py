@@ -1,4 +1,4 @@
-"""A queued block whose parent becomes final with other messages can never be valid. Its place must be freed (P54)."""
+"""A queued block whose parent becomes final with other messages is prepared again (P49)."""
 
 import copy
 import signal
@@ -22,7 +22,7 @@ def two_gateways(net: Net) -> tuple[Chain, Chain]:
     return first, second
 
 
-def frees_its_place(net: Net, validators: list[Server], first: Chain, second: Chain) -> bool:
+def goes_on(net: Net, validators: list[Server], first: Chain, second: Chain) -> bool:
     tip = f"parent={first.make(sending([('bank', b'pay')]))['id']}"
     until("the message waits", lambda: second.insist("/inbox").json()["messages"])
     without, taking = (it.insist(f"/prepare?{tip}", b"parent").body for it in (first, second))
@@ -42,15 +42,16 @@ def frees_its_place(net: Net, validators: list[Server], first: Chain, second: Ch
     each(Server.start, validators)
     assert first.insist(f"/blocks?{tip}&wait=final", without).json()["id"] not in parent
     bring_back([second.gateway])
-    until("it is dropped", lambda: second.call(f"/v1/blocks/{child}").json().get("stage") == "dropped", 60)
-    return bool(second.make(b"child", parent)["stage"] == "final")
+    until("it is final", lambda: second.call(f"/v1/blocks/{child}").json().get("stage") == "final", 60)
+    # Its parent's twin has left the message, so it is still there to take.
+    return bool(second.make(b"next")["number"] == second.make(b"child", parent)["number"] + 1 and second.peer("bank")["received"] == 1)
 
 
 @case("long")
 def behind_a_twin(net: Net) -> bool:
-    """It is dropped, and the same body can be prepared again (bug 3031)."""
+    """It becomes final, and a repeat finds it (bug 3031)."""
     first, second = two_gateways(net)
-    return frees_its_place(net, net.v, first, second)
+    return goes_on(net, net.v, first, second)
 
 
 @case("long")
@@ -67,4 +68,4 @@ def behind_a_twin_after_a_revival(net: Net) -> bool:
     each(Server.wipe, old[:2] + new[:2])
     revive(net, new)
     each(Server.start, old[:2] + new)
-    return frees_its_place(net, new, first, second)
+    return goes_on(net, new, first, second)

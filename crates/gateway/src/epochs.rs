@@ -5,9 +5,10 @@
 
 use crate::{
     Gateway, Shared,
-    folder::{DiskError, entries, unsealed},
+    folder::{DiskError, entries},
     questions::Questions,
     rollback::Guard,
+    sealed,
 };
 use lattice_client::Client;
 use lattice_protocol::ValidatorSet;
@@ -23,15 +24,19 @@ pub(crate) fn home(data: &Path, epoch: u32) -> PathBuf {
     if epoch == 1 { data.into() } else { data.join(format!("epoch-{epoch}")) }
 }
 
-/// The newest epoch whose genesis is sound under `data`.
+/// The newest epoch whose genesis is sound under `data`. An earlier one must not stand in for one that cannot
+/// be read, since its validators may be gone.
 pub(crate) fn kept(data: &Path) -> Result<Option<Arc<ValidatorSet>>, DiskError> {
     let number = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix("epoch-")?.parse().ok();
     let mut numbers: Vec<u32> = entries(data)?.into_iter().filter_map(number).collect();
     numbers.sort();
-    Ok(numbers.into_iter().rev().find_map(|number| {
-        let file = std::fs::read(home(data, number).join(GENESIS)).ok()?;
-        ValidatorSet::from_json(unsealed(&file)?).ok()
-    }))
+    for number in numbers.into_iter().rev() {
+        let json = sealed::read(&home(data, number).join(GENESIS))?;
+        if let Some(Ok(epoch)) = json.map(|it| ValidatorSet::from_json(&it)) {
+            return Ok(Some(epoch));
+        }
+    }
+    Ok(None)
 }
 
 /// The epoch in which a gateway goes on. It may be before or after the `given` one.
@@ -63,7 +68,7 @@ pub(crate) fn locate(
 pub(crate) fn keep(folder: &crate::Folder, epoch: &ValidatorSet) -> Result<(), DiskError> {
     let path = home(&folder.root, epoch.epoch()).join(GENESIS);
     let json = epoch.genesis().without_records().to_json();
-    let is_there = std::fs::read(&path).is_ok_and(|it| unsealed(&it) == Some(json.as_bytes()));
+    let is_there = sealed::read(&path).is_ok_and(|it| it.as_deref() == Some(json.as_bytes()));
     if epoch.epoch() == 1 || is_there { Ok(()) } else { folder.write(&path, json.as_bytes()) }
 }
 

@@ -95,9 +95,9 @@ impl Gateway {
                 *next = format!("{next}; {short}");
             }
         }
-        if let Some(why) =
-            self.obstacle_to(&state, status.number).filter(|_| !status.stage.is_end())
-        {
+        let obstacle =
+            state.core.hitch(&status.header).or_else(|| self.obstacle_to(&state, status.number));
+        if let Some(why) = obstacle.filter(|_| !status.stage.is_end()) {
             status.waiting_for = Some(why);
         }
         status

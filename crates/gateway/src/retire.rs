@@ -1,12 +1,17 @@
 //! Taking the bundles of posts that have ended out of the queue. One that may be final goes only once the
-//! archive has it, and its letters are filed.
+//! archive has it, and its letters are filed. A dropped post has not ended, so its bundle stays.
 
 use crate::{Gateway, State, folder::DiskError, log::Queued};
 use bytes::Bytes;
+use lattice_client::{blocking, describes};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_producer::{Key, PostId, Signed};
 use lattice_protocol::Header;
-use std::{convert::Infallible, sync::Arc};
+use std::{cmp::Reverse, convert::Infallible, sync::Arc};
+
+/// Of the bundles of dropped posts, and of envelopes that were replaced. Two of the longest queues fit. A team
+/// that has one block after another dropped in the same place must not fill its disk.
+const MOST_SPARE_BYTES: u64 = 6 << 30;
 
 /// How its post has ended, if it has.
 fn end_of(state: &State, signed: &Signed) -> Option<BlockStatus> {
@@ -21,18 +26,41 @@ fn end_of(state: &State, signed: &Signed) -> Option<BlockStatus> {
     }
 }
 
+/// Those of these unused records whose bundles have no room, which are the oldest.
+fn beyond(most_bytes: u64, mut spare: Vec<(Key, Signed)>) -> Vec<(Key, Signed)> {
+    spare.sort_by_key(|it| Reverse(it.1.turn));
+    let mut bytes = 0;
+    spare.retain(|(_, signed)| {
+        bytes += u64::from(signed.header.bundle_bytes);
+        bytes > most_bytes
+    });
+    spare
+}
+
 impl Gateway {
     pub(crate) async fn keep_retiring(self: &Arc<Self>) -> Infallible {
         let mut changes = self.state.subscribe();
         loop {
             changes.mark_unchanged();
+            let mut spare = Vec::new();
             for (key, Queued { signed, .. }) in self.log.queued() {
-                let end = signed.as_ref().and_then(|it| end_of(&self.state.borrow(), it));
-                match signed.zip(end) {
-                    Some((signed, end)) => self.retire(key, signed, end).await,
-                    None if self.is_past_mending(key) => self.remove_queued(key).await,
-                    None => {}
+                let Some(signed) = signed else {
+                    self.reread(key).await;
+                    continue;
+                };
+                let (end, is_spare) = {
+                    let state = self.state.borrow();
+                    (end_of(&state, &signed), state.unsynced == 0 && !state.core.is_in_use(&signed))
+                };
+                match end {
+                    Some(end) => self.retire(key, signed, end).await,
+                    None => spare.extend(is_spare.then_some((key, signed))),
                 }
+            }
+            for (key, signed) in beyond(MOST_SPARE_BYTES, spare) {
+                let end = BlockStatus::new(&signed.header, Stage::Dropped);
+                tracing::warn!(block = %end.id, "too many bundles are dropped, so the oldest goes");
+                self.retire(key, signed, end).await;
             }
             // Several ends come together, and each event would bring a pass over the whole queue.
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
@@ -40,8 +68,12 @@ impl Gateway {
         }
     }
 
-    fn is_past_mending(&self, key: Key) -> bool {
-        key.number() <= self.final_number() && self.log.is_damaged(key)
+    /// Until its number is final, its team may post it again.
+    async fn reread(&self, key: Key) {
+        if key.number() <= self.final_number() {
+            self.insist((self.log.clone(), key), |_, (log, key)| log.reread(*key)).await;
+            self.change(|_| ());
+        }
     }
 
     async fn retire(&self, key: Key, signed: Signed, end: BlockStatus) {
@@ -80,6 +112,10 @@ impl Gateway {
             (None, None) => {}
         }
         if let Some(archive) = self.archive.clone() {
+            // Without an envelope, the line binds the bytes. A wrong file would replace a sound one.
+            let (network, bytes) = (self.client.validator_set().clone(), bundle.clone());
+            let is_its = move |it: &Header| it.mail.is_none() || describes(&network, it, &bytes);
+            let headers: Vec<_> = blocking(|| headers.into_iter().filter(is_its).collect()).await;
             self.insist((archive, headers, bundle.clone()), |_, (archive, headers, bundle)| {
                 headers.iter().try_for_each(|header| archive.put_block(header, bundle))
             })

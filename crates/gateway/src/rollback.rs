@@ -3,7 +3,7 @@
 //! It keeps the newest that it has proven on disk. After each break in their answers it shows them its seal,
 //! and passes no denial on until some have confirmed that they have it.
 
-use crate::{Gateway, folder::unsealed};
+use crate::{Gateway, sealed};
 use lattice_client::{Client, Memory, blocking};
 use lattice_http::{Code, Problem};
 use lattice_protocol::{ChainName, Digest, FinalityCertificate, Tip};
@@ -44,9 +44,9 @@ impl Guard {
         chain: &ChainName,
         own: Option<Tip>,
     ) -> Self {
-        let path = folder.join(FILE);
-        let read = move || serde_json::from_slice(unsealed(&std::fs::read(path).ok()?)?).ok();
-        let kept: Option<(Digest, Memory)> = blocking(read).await;
+        let json = sealed::wait_for(&folder.join(FILE)).await;
+        let kept: Option<(Digest, Memory)> =
+            blocking(move || serde_json::from_slice(&json?).ok()).await;
         let kept = kept.filter(|(genesis, _)| *genesis == client.validator_set().hash());
         let Memory { tips, quick, seal, .. } = kept.map(|it| it.1).unwrap_or_default();
         client.memory().send_modify(|memory| {

@@ -210,6 +210,21 @@ pub enum Job {
     Stage(Bundle),
     /// Checks what the relay chain will check of a bundle's envelope, or of its lack of one.
     Vet { bundle: Bundle, number: u64, parent: BlockId, rules: Digest, parts: PartCount },
+    /// An error that does not pass says that no envelope keeps to what the team has stated.
+    Prepare(Renewal),
+}
+
+/// A queued bundle whose body needs another envelope.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Renewal {
+    /// Its envelope says what the team has left to the gateway.
+    pub bundle: Bundle,
+    pub number: u64,
+    pub parent: BlockId,
+    pub parent_head: Head,
+    pub rules: Digest,
+    /// The one that its team has stated.
+    pub head: Option<Head>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -233,10 +248,12 @@ impl Run {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Output {
     ChunkRoot(Digest),
     /// With the milliseconds that a backer would count.
     Head(Head, u32),
+    /// Never the bundle that was given.
+    Prepared(Bundle, Box<Mail>, Head),
     Done,
 }

@@ -9,6 +9,7 @@ mod admit;
 pub mod deliver;
 mod event;
 mod facts;
+mod fit;
 mod follow;
 mod invariants;
 mod log;
@@ -26,7 +27,9 @@ mod view;
 mod wants;
 
 pub use admit::{disk_fails, failed, in_doubt};
-pub use event::{Action, Answer, Ask, Event, Job, Output, Place, Post, Purpose, Run, Ticket};
+pub use event::{
+    Action, Answer, Ask, Event, Job, Output, Place, Post, Purpose, Renewal, Run, Ticket,
+};
 pub use facts::Listed;
 pub use log::{Batch, Synced};
 pub use queue::Receipt;
@@ -47,6 +50,9 @@ use std::collections::VecDeque;
 use view::{Looks, View};
 use wants::Wants;
 
+/// Of one pass. Each but the last takes some post a step further, and a queue has a few hundred.
+const MOST_TURNS: u32 = 10_000;
+
 pub struct Producer {
     chain: ChainName,
     key: SigningKey,
@@ -64,6 +70,7 @@ pub struct Producer {
     looks: Looks,
     spent: Spent,
     timing: timing::Timing,
+    refused: fit::Refused,
     path: Path,
     recovery: Recovery,
     /// The posts that wait for their replies, oldest first.
@@ -114,6 +121,7 @@ impl Producer {
             looks: Looks::default(),
             spent: Spent::default(),
             timing: Default::default(),
+            refused: Default::default(),
             path: Path::default(),
             recovery: Recovery::default(),
             arrivals: Vec::new(),
@@ -178,8 +186,9 @@ impl Producer {
     fn advance(&mut self) {
         let mut ended = Vec::new();
         // A new record may bear on the steps before it.
-        let mut unsent = None;
+        let (mut unsent, mut turns) = (None, 0..MOST_TURNS);
         while unsent.replace(self.log.unsent()) != Some(self.log.unsent()) {
+            assert!(turns.next().is_some(), "it would write records without end");
             self.wake_ms = u64::MAX;
             ended.extend(self.settle());
             let Some(proven) = self.view.proven().cloned() else {

@@ -1,19 +1,14 @@
 //! The one line of posts that is offered to the relay chain. Each pass traces it anew from the included
-//! tip.
-//!
-//! A post whose block does not fit there is signed again. That one step covers a new epoch, new terms, and
-//! a parent that another gateway has had included under another id.
+//! tip, and finds each post a block that [fits](crate::fit) there.
 
 use crate::{
     Producer,
-    event::{Answer, Ask},
+    event::Ask,
     queue::Entry,
-    record::{Cause, PostId, Record, Signed},
-    sign::Draft,
-    terms,
-    timing::Declared,
+    record::{Cause, PostId, Record},
     view::{End, Proven},
 };
+use lattice_http::Problem;
 use lattice_protocol::{BlockId, Digest, Line, Tip};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +23,8 @@ pub(crate) struct Path {
     /// Live posts above an ancestor that the log has lost without a trace.
     above_a_gap: BTreeSet<PostId>,
     pub top: Option<Top>,
+    /// Why the first post without a block cannot have one just now.
+    pub hitch: Option<Problem>,
 }
 
 /// What the next post goes on.
@@ -134,76 +131,6 @@ impl Producer {
             };
             self.path.included.insert(number, (header.line, id));
             id = header.parent;
-        }
-    }
-
-    /// The block of `post` that can follow `parent`. If it has none, one is made, or it is dropped.
-    fn fit(&mut self, proven: &Proven, post: PostId, parent: Parent) -> Option<Parent> {
-        if let Err(why) = terms::may_sign(&proven.chain, self.key.public()) {
-            self.drop_post(post, Cause::Barred(why.detail));
-            return None;
-        }
-        let entry =
-            self.queue.get(post).filter(|_| terms::is_within_queue(&proven.chain, post.number))?;
-        let fitting = entry.candidates().find(|block| {
-            let Signed { epoch, header, .. } = &block.signed;
-            *epoch == proven.epoch()
-                && header.extends(&parent.tip)
-                && !self.timing.is_declined(post.number, block.id)
-                && terms::allows(&proven.chain, parent, header)
-        });
-        if let Some(block) = fitting {
-            let header = &block.signed.header;
-            let tip = Tip { number: post.number, id: block.id, head: header.head, line: post.line };
-            return Some(Parent { tip, rules: Some(header.rules) });
-        }
-        match self.sign_again(proven, post, parent)? {
-            Ok(signed) => drop(self.write(Record::Signed(signed))),
-            Err(cause) => self.drop_post(post, cause),
-        }
-        None
-    }
-
-    /// `None` while that is under way.
-    fn sign_again(
-        &mut self,
-        proven: &Proven,
-        post: PostId,
-        parent: Parent,
-    ) -> Option<Result<Signed, Cause>> {
-        let block = self.queue.get(post)?.newest().clone();
-        let Signed { turn, header, module, wishes, .. } = &block.signed;
-        let terms = match terms::instead(&proven.chain, parent, header, *module, wishes) {
-            Ok(terms) => terms,
-            Err(why) => return Some(Err(Cause::Barred(why.detail))),
-        };
-        let read = Ask::Bundle(block.signed.bundle_key(), None);
-        self.asks.keep(&read);
-        self.log.durable(block.written)?;
-        let Ok(Answer::Bundle(bundle)) = self.asks.want(read)? else { return None };
-        let is_same_run = (header.parent_head, header.rules) == (parent.tip.head, terms.hash);
-        let declared = if self.timing.is_declined(post.number, block.id) {
-            Declared::Fixed(wishes.cpu_ms)
-        } else if is_same_run || header.cpu_ms == wishes.cpu_ms {
-            Declared::Fixed(header.cpu_ms)
-        } else {
-            Declared::Measured
-        };
-        let draft = Draft {
-            turn: *turn,
-            post,
-            parent: parent.tip,
-            terms,
-            bundle,
-            wishes: *wishes,
-            head: is_same_run.then_some(header.head),
-            declared,
-            mail: header.mail.clone(),
-        };
-        match self.sign(proven, draft)? {
-            Ok(signed) => Some(Ok(signed)),
-            Err(why) if why.code.is_passing() => None,
-            Err(why) => Some(Err(Cause::Barred(format!("it must be signed again, but {why}")))),
         }
     }
 

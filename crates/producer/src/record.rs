@@ -62,6 +62,12 @@ impl Bundle {
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
+
+    /// For a block's own bundle, whose envelope the edge has checked against the header.
+    pub(crate) fn has_the_line_of(&self, header: &Header) -> bool {
+        let body = header.mail.as_ref().map_or(self.hash, |mail| mail.body);
+        header.line == header.parent_line.then_hash(body)
+    }
 }
 
 impl PartialEq for Bundle {

@@ -10,6 +10,7 @@ use crate::{
 use lattice_http::{Code, Problem};
 use lattice_protocol::{Head, Header, Mail, RulesInfo, Tip};
 
+#[derive(Clone)]
 pub(crate) struct Draft {
     pub turn: u64,
     pub post: PostId,
@@ -58,7 +59,8 @@ impl Producer {
             _ => panic!("the edge has given the output of another job"),
         };
         if wishes.head.is_some_and(|wished| wished != head) {
-            return Some(Err(Code::WrongHead.because(format!("its head would be {head}"))));
+            let why = format!("wrong head: the chain's rules give {head}");
+            return Some(Err(Code::InvalidBlock.because(why)));
         }
         let cpu_ms = match declared {
             Declared::Fixed(cpu_ms) => cpu_ms,

@@ -1,11 +1,15 @@
 //! The time that a block declares if its post does not. By default that is all that its chain is allowed,
 //! which costs a chain with a lower mean most of its rate. So a gateway measures it.
 //!
-//! Its machine may be faster than the backers'. If they decline such a block, it is signed again with all the
-//! time, so a measurement can delay a post and never drop it.
+//! Its machine may be faster than the backers'. If they decline such a block, or it lapses, its post is signed
+//! again with all the time. So a measurement can delay a post and never drop it.
 
-use crate::{Producer, record::Wishes, view::Proven};
-use lattice_protocol::{BlockId, Header, RulesInfo};
+use crate::{
+    Producer,
+    record::{PostId, Wishes},
+    view::Proven,
+};
+use lattice_protocol::RulesInfo;
 use std::collections::BTreeSet;
 
 /// Of the measured time. Backers allow half as much again.
@@ -22,17 +26,17 @@ pub(crate) enum Declared {
 
 #[derive(Default)]
 pub(crate) struct Timing {
-    declined: BTreeSet<(u64, BlockId)>,
+    declined: BTreeSet<PostId>,
 }
 
 impl Timing {
-    pub fn is_declined(&self, number: u64, id: BlockId) -> bool {
-        self.declined.contains(&(number, id))
+    pub fn is_declined(&self, post: PostId) -> bool {
+        self.declined.contains(&post)
     }
 
-    pub fn decline(&mut self, header: &Header) {
-        self.declined.retain(|it| it.0 + WARY_BLOCKS > header.number);
-        self.declined.insert((header.number, header.id()));
+    pub fn decline(&mut self, post: PostId) {
+        self.declined.retain(|it| it.number + WARY_BLOCKS > post.number);
+        self.declined.insert(post);
     }
 
     /// Less than the mean would gain nothing.
@@ -43,7 +47,7 @@ impl Timing {
         terms: &RulesInfo,
         took_ms: u32,
     ) -> Option<u32> {
-        let is_wary = self.declined.last().is_some_and(|it| it.0 + WARY_BLOCKS > number);
+        let is_wary = self.declined.last().is_some_and(|it| it.number + WARY_BLOCKS > number);
         let percent = if is_wary { WARY_PERCENT } else { USUAL_PERCENT };
         let least_ms = proven.chain.reserved().mean_cpu_ms().max(1);
         Some(least_ms.max(took_ms.saturating_mul(percent) / 100)).filter(|ms| *ms < terms.cpu_ms)

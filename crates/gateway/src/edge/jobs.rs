@@ -37,6 +37,7 @@ impl Gateway {
                 let vetted = self.vet_post(bundle.bytes(), (number, parent), rules, parts);
                 vetted.await.map(|()| Output::Done)
             }
+            Job::Prepare(renewal) => self.prepare_again(renewal).await,
         }
     }
 

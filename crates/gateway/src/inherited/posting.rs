@@ -119,7 +119,8 @@ impl Gateway {
             Err(why) if why.code == Code::Contested => return Err(Hitch::Contested),
             Err(why)
                 if why.code.is_passing()
-                    || [Code::Internal, Code::Suspended].contains(&why.code) =>
+                    || [Code::Internal, Code::Suspended, Code::UnknownProducer]
+                        .contains(&why.code) =>
             {
                 tracing::debug!(block = %old.id(), %why, "an inherited block cannot be posted yet");
                 return Err(later());

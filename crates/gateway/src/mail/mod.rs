@@ -1,6 +1,7 @@
 //! The chain's messages. `collect` fetches letters, `keep` files the chain's own and renews what
 //! waits, and `prepare` makes envelopes. `store` is their disk, and the [`Office`] is what they share.
 
+mod again;
 mod collect;
 mod current;
 mod gaps;
@@ -312,7 +313,11 @@ impl Gateway {
     }
 
     async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
-        let Some(header) = self.header_for_mail(block.number, block.id).await? else {
+        self.mailbox_after(block.number, block.id).await
+    }
+
+    async fn mailbox_after(&self, number: u64, id: BlockId) -> Result<Mailbox, Problem> {
+        let Some(header) = self.header_for_mail(number, id).await? else {
             return Ok(Mailbox::default());
         };
         let Some(root) = header.mailbox() else { return Ok(Mailbox::default()) };
@@ -338,12 +343,8 @@ impl Gateway {
 
     async fn queued_mailbox(&self, header: Header) -> Option<Mailbox> {
         let bundle = self.queued_bundle(header.id()).await?;
-        Some(
-            lattice_client::blocking(move || lattice_mail::Opened::new(&bundle))
-                .await
-                .ok()?
-                .mailbox,
-        )
+        let opened = lattice_client::blocking(move || lattice_mail::Opened::new(&bundle)).await;
+        Some(opened.ok()?.mailbox).filter(|it| Some(it.root()) == header.mailbox())
     }
 
     /// Why each sender's next message is set aside, for the child of a block with this mailbox.

@@ -1,7 +1,7 @@
 //! Giving a body its envelope. Nothing is signed, and nothing is taken until the bundle is posted.
 
 use super::{Aside, wrong};
-use crate::{Gateway, edge::Reply, posts::trial, wishes::Wanted};
+use crate::{Gateway, edge::Reply, posts::trial, site::Newest, wishes::Wanted};
 use axum::{
     Extension,
     body::Body,
@@ -15,7 +15,7 @@ use lattice_http::{
     server::{Binary, Caller, Path, Query, Reads, receive, send},
     wire::BlockStatus,
 };
-use lattice_mail::{Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Opened};
+use lattice_mail::{Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Offer, Opened};
 use lattice_producer::{Bundle, Place, Post, Purpose};
 use lattice_protocol::{BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, RulesInfo, Tip};
 use serde::Deserialize;
@@ -134,7 +134,12 @@ pub(super) async fn prepare(
 }
 
 impl Gateway {
-    async fn make(&self, options: Options, post: Post, caller: Caller) -> Result<Made, Problem> {
+    async fn make(
+        self: &Arc<Self>,
+        options: Options,
+        post: Post,
+        caller: Caller,
+    ) -> Result<Made, Problem> {
         self.catch_up().await;
         self.inheritance.readiness()?;
         let place = self.places.clone().acquire_owned().await;
@@ -180,7 +185,7 @@ impl Gateway {
 
     /// A retry must not look like a rival of its own first try.
     async fn made_before(
-        &self,
+        self: &Arc<Self>,
         child: Header,
         body: Bytes,
         caller: Caller,
@@ -188,7 +193,7 @@ impl Gateway {
         if child.mail.is_none() {
             return Ok(Made { bundle: body, ..Made::default() });
         }
-        let bundle = self.bundle(child.id(), caller).await?;
+        let bundle = Newest(self.clone()).bundle(child.id(), caller).await?;
         let made =
             blocking(move || Ok(Made::new(bundle.clone(), child.head, &Opened::new(&bundle)?)));
         made.await.map_err(|flaw: lattice_mail::Flaw| Code::InvalidBlock.because(flaw))
@@ -201,9 +206,9 @@ impl Gateway {
         options: Options,
         body: Bytes,
     ) -> Result<Made, Problem> {
-        let (number, hash) = (parent.number + 1, terms.hash);
+        let number = parent.number + 1;
         let (rules, mailbox) =
-            tokio::try_join!(self.rules_soon(number, hash), self.mailbox_of(parent))?;
+            tokio::try_join!(self.rules_soon(number, terms.hash), self.mailbox_of(parent))?;
         let rules = rules.rules;
         if mailbox == Mailbox::default() && !Runner::uses_mail(&rules) {
             let own = body.clone();
@@ -229,9 +234,26 @@ impl Gateway {
             Some(take) => Err(self.take(take, &mailbox).await?),
             None => Ok(self.offer(terms, &mailbox).await),
         };
-        let (limits, cpu_ms) = (rules.limits, terms.cpu_ms);
+        let cpu_ms = terms.cpu_ms;
         let block =
             Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
+        let Prepared { bundle, opened, head, .. } =
+            self.enclose((number, terms), block, offer).await?;
+        let aside =
+            self.set_aside(&opened.mailbox, terms.hash).into_keys().map(|it| it.to_string());
+        let mut made = Made::new(bundle, head, &opened);
+        made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
+        Ok(made)
+    }
+
+    /// Runs the rules with as much of an offer as they bear, or else with exactly those letters.
+    pub(super) async fn enclose(
+        &self,
+        (number, terms): (u64, RulesInfo),
+        block: Preparation,
+        offer: Result<Offer, Vec<Letter>>,
+    ) -> Result<Prepared, Problem> {
+        let (limits, rules) = (block.rules.limits, terms.hash);
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
         let place = (self.chain.clone(), number);
         // A run cannot be cancelled, so it keeps its turn when its caller has gone.
@@ -242,21 +264,16 @@ impl Gateway {
                 Err(letters) => client.with_all(place.0, block, letters).await,
             }
         });
-        let Prepared { bundle, opened, head, at_fault } =
-            run.await.map_err(|error| Code::Internal.because(error))??;
-        for (from, reason) in at_fault {
-            let number = opened.envelope.mailbox.received(&from);
+        let made = run.await.map_err(|error| Code::Internal.because(error))??;
+        for (from, reason) in made.at_fault.clone() {
+            let number = made.opened.envelope.mailbox.received(&from);
             tracing::warn!(%from, number, reason, "the rules fail on a message, so its sender is set aside");
-            self.office
-                .aside
-                .lock()
-                .insert(from, Aside { number, rules: hash, since: Instant::now(), reason });
+            let aside = Aside { number, rules, since: Instant::now(), reason };
+            self.office.aside.lock().insert(from, aside);
         }
-        self.client.confirm_room((&self.chain, number), &opened).await?;
-        let aside = self.set_aside(&opened.mailbox, hash).into_keys().map(|from| from.to_string());
-        let mut made = Made::new(bundle, head, &opened);
-        made.headers.push(("lattice-set-aside", Vec::from_iter(aside).join(",")));
-        self.vet_mail(limits, &blocking(move || opened.mail()).await).await.map(|()| made)
+        self.client.confirm_room((&self.chain, number), &made.opened).await?;
+        let (mail, made) = blocking(move || (made.opened.mail(), made)).await;
+        self.vet_mail(limits, &mail).await.map(|()| made)
     }
 
     async fn take(&self, Take(counts): Take, mailbox: &Mailbox) -> Result<Vec<Letter>, Problem> {

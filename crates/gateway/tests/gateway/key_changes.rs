@@ -45,10 +45,10 @@ async fn dropped(validators: &Validators) -> (Gateway, TempDir) {
     let post = async || gateway.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
     let (_, end) = until(async || Some(post().await).filter(|answer| answer.0 == 410)).await;
     assert_eq!(end["stage"], "dropped");
-    until(async || {
-        fs::read_dir(gateway.data.path().join("queue")).ok()?.next().is_none().then_some(())
-    })
-    .await;
+    // A record's name has its number, and then its kind.
+    let is_a_drop = |it: fs::DirEntry| it.file_name().to_string_lossy().contains("0001-02");
+    let log = gateway.data.path().join("log");
+    until(async || fs::read_dir(&log).ok()?.flatten().any(is_a_drop).then_some(())).await;
     let copy = copy_of(&gateway);
     (gateway, copy)
 }

@@ -153,7 +153,7 @@ impl Producer {
     fn decide(&mut self, arrival: &mut Arrival, has_turn: bool) -> Option<Action> {
         let (ticket, is_trial) = (arrival.ticket, arrival.post.purpose.is_trial());
         let plan = self.plan(arrival, has_turn);
-        let is_new = matches!(plan, Ok(Plan::Take(_)) | Err(Halt::Works));
+        let is_new = matches!(plan, Ok(Plan::Take(..)) | Err(Halt::Works));
         let glance = is_new.then(|| self.has_glanced_for(arrival)).flatten();
         let is_sure = glance.unwrap_or_else(|| self.has_looked_for(arrival));
         let has_looked = self.looks.has_any_since(arrival.began());
@@ -167,9 +167,9 @@ impl Producer {
                 return None;
             }
             Ok(Plan::Place(place)) if is_sure => return Some(Action::Placed(ticket, *place)),
-            Ok(Plan::Take(signed)) if is_sure => {
+            Ok(Plan::Take(signed, bundle)) if is_sure => {
                 arrival.is_taken_at_a_glance = glance.is_some();
-                arrival.queued = Some(self.take(*signed, &arrival.post));
+                arrival.queued = Some(self.take(*signed, &bundle));
                 return None;
             }
             Err(Halt::Ended(end)) => self.reply_by_end(end, &arrival.post),
@@ -219,13 +219,23 @@ impl Producer {
         self.is_due(until_ms).then(|| arrival.in_doubt(why))
     }
 
-    fn take(&mut self, signed: Signed, post: &Post) -> Queued {
+    fn take(&mut self, signed: Signed, bundle: &Bundle) -> Queued {
         let id = PostId::of(&signed.header);
-        let written = self.write_post(signed, &post.bundle);
+        let written = self.write_post(signed, bundle);
         if let Some(proven) = self.view.proven().cloned() {
             self.trace(&proven);
         }
         Queued { post: id, written: Some(written) }
+    }
+
+    /// Writes a block's bundle once more. Any other than the post's present one begins a new turn.
+    pub(crate) fn mend(&mut self, mut signed: Signed, bundle: &Bundle) -> Written {
+        let present =
+            self.queue.get(PostId::of(&signed.header)).map(|it| it.newest().signed.bundle);
+        if present != Some(bundle.hash()) {
+            (signed.turn, signed.bundle) = (self.queue.next_turn(), bundle.hash());
+        }
+        self.write_post(signed, bundle)
     }
 
     /// A bundle always has its block's record in the same batch, so the edge can keep them together.

@@ -6,6 +6,7 @@ use crate::{
     event::{Ask, Ticket},
     path::Parent,
     record::PostId,
+    terms,
     view::{End, Proven},
 };
 use lattice_http::{Code, Problem, wire::Stage};
@@ -75,12 +76,17 @@ impl Producer {
         named: Option<BlockId>,
     ) -> Result<Parent, Halt> {
         let top = self.path.top.ok_or(Halt::Waits("its chain's tip"))?;
+        // A queue that waits for its key has no blocks, and no retry would help.
+        let may_sign = terms::may_sign(&proven.chain, self.key.public());
+        let unless_held = if top.block.is_none() { may_sign } else { Ok(()) };
         if top.post == parent {
+            unless_held?;
             return top.block.ok_or(Halt::Waits("the parent to be signed again"));
         }
         if let Some(id) = named {
             self.check_ancestors(proven, id, parent)?;
         }
+        unless_held?;
         let stage = self.standing(parent).map(|it| it.stage);
         let rival = self.path.offered_at(parent.number + 1).and_then(|(_, block)| block);
         let child = self.path.offered().find(|it| it.0.number == parent.number + 1);

@@ -3,8 +3,8 @@
 use super::{Arrival, Halt, parents::contested};
 use crate::{
     Producer,
-    event::{Ask, Job, Place, Post, Purpose},
-    record::{PostId, Signed},
+    event::{Answer, Ask, Job, Output, Place, Post, Purpose},
+    record::{Bundle, PostId, Signed},
     terms,
     view::{End, Proven},
 };
@@ -13,7 +13,7 @@ use lattice_protocol::{BlockId, Header};
 
 pub(super) enum Plan {
     Repeat(PostId),
-    Take(Box<Signed>),
+    Take(Box<Signed>, Bundle),
     Place(Box<Place>),
 }
 
@@ -61,9 +61,9 @@ impl Producer {
                 return Ok(Plan::Place(Place::Taken(header).into()));
             }
             self.check_disk(staged)?;
-            return Ok(Plan::Take(
-                self.new_turn(&proven, header, &post.bundle, post.wishes).into(),
-            ));
+            let bundle = self.bundle_under(&proven, &header, post)?;
+            let signed = self.new_turn(&proven, header, &bundle, post.wishes);
+            return Ok(Plan::Take(signed.into(), bundle));
         }
         let top = self.free_parent(&proven, parent, post.parent)?;
         if is_trial {
@@ -82,7 +82,7 @@ impl Producer {
             made.map_err(|halt| self.unless_stored(&proven, (id, parent), arrival, halt))?;
         self.unless_invalid(id, &signed)?;
         self.may_begin(&proven, post, &signed.header)?;
-        Ok(Plan::Take(signed.into()))
+        Ok(Plan::Take(signed.into(), post.bundle.clone()))
     }
 
     /// `lattice submit` and earlier releases sign a bundle whole if the rules use no mail, whatever it
@@ -110,6 +110,27 @@ impl Producer {
         }
         self.agrees(header.id(), post)?;
         Ok(header)
+    }
+
+    /// The very bytes of an included block with the post's body. They may begin with another envelope.
+    fn bundle_under(
+        &mut self,
+        proven: &Proven,
+        header: &Header,
+        post: &Post,
+    ) -> Result<Bundle, Halt> {
+        let root = self.encode(proven, &post.bundle).ok_or(Halt::Works)??;
+        if matches!(root, Output::ChunkRoot(root) if root == header.chunk_root)
+            && post.bundle.bytes().len() == header.bundle_bytes as usize
+        {
+            return Ok(post.bundle.clone());
+        }
+        match self.asks.want(Ask::Stored(proven.epoch(), header.id())) {
+            Some(Ok(Answer::Bundle(bundle))) if bundle.has_the_line_of(header) => Ok(bundle),
+            // Its header lies about its bundle, so it will lose its place.
+            Some(Ok(_)) => Err(contested(Some(header.tip())).into()),
+            _ => Err(Halt::Waits("the bundle of the included block with this body")),
+        }
     }
 
     /// A line leaves the head out, so a block with the post's body may have another than the post names.

@@ -113,10 +113,12 @@ impl Producer {
             match self.asks.want(Ask::Bundle(block.signed.bundle_key(), Some(arrival.ticket)))? {
                 // It may be a copy that is not synced yet.
                 Ok(_) => Ok(self.log.newest()),
-                Err(_) if block.signed.bundle == arrival.post.bundle.hash() => {
-                    Ok(self.write_post(block.signed, &arrival.post.bundle))
+                Err(_) => {
+                    let (posted, blocks) = (&arrival.post.bundle, &self.queue.get(post)?.blocks);
+                    let own = blocks.iter().rfind(|it| it.signed.bundle == posted.hash()).cloned();
+                    let own = own.ok_or("the disk has lost this body's first envelope");
+                    own.map(|it| self.mend(it.signed, posted))
                 }
-                Err(_) => Err("the disk has lost this body's first envelope"),
             },
         )
     }

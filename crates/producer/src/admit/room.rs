@@ -118,6 +118,12 @@ impl Producer {
         crate::shortage::shortage(chain, waiting.max_by_key(|it| weight_ms(chain, it))?)
     }
 
+    /// Whether the chain's rate would let its next block in now.
+    pub(crate) fn is_rate_due(&mut self, chain: &ChainInfo) -> bool {
+        let due_ms = self.spent.until_ms.saturating_add(chain.interval_ms.into());
+        self.is_due(due_ms.saturating_sub(chain.granted_ms).saturating_sub(burst_ms(chain)))
+    }
+
     /// How long a new block would wait for the chain's rate.
     fn rate_wait_ms(&self, chain: &ChainInfo) -> u64 {
         let waiting = self.path.offered().filter_map(|(_, block)| self.view.header(block?));

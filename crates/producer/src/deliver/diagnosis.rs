@@ -5,10 +5,12 @@ use super::delivery::{Delivery, MOST_BACKERS};
 use crate::{
     Producer,
     event::{Answer, Ask, Job, Output, Run},
+    queue::Entry,
     record::{Bundle, Cause, PostId},
     view::Proven,
 };
 use lattice_http::Code;
+use lattice_protocol::{Header, RulingKind};
 
 impl Producer {
     pub(super) fn diagnose(
@@ -28,7 +30,7 @@ impl Producer {
         if self.queue.is_live(post)
             && let Some(cause) = (self.by_ruling(delivery))
                 .or_else(|| self.by_runs(proven, delivery, bundle))
-                .or_else(|| self.by_terms(delivery))
+                .or_else(|| self.by_terms(proven, delivery))
         {
             self.drop_post(post, cause);
         }
@@ -39,16 +41,30 @@ impl Producer {
         let Ok(Answer::Proof(proof)) = self.asks.want(Ask::Ruling(delivery.block))? else {
             return None;
         };
-        Some(Cause::Ruled(proof.ruling.kind))
+        let kind = proof.ruling.kind;
+        let goes_on = kind == RulingKind::Lapsed && self.give_more_time(&delivery.header.body);
+        (!goes_on).then_some(Cause::Ruled(kind))
+    }
+
+    /// Returns whether the block's time was only measured here, so that its post can have more.
+    fn give_more_time(&mut self, header: &Header) -> bool {
+        let post = PostId::of(header);
+        let is_open = |it: &Entry| it.newest().signed.wishes.cpu_ms.is_none();
+        let is_measured = header.cpu_ms.is_some() && self.queue.get(post).is_some_and(is_open);
+        if is_measured {
+            self.timing.decline(post);
+            self.is_due(self.now.ms() + 1);
+        }
+        is_measured
     }
 
     /// The chain's proof does not show all that the terms ask, such as the age of a block's mail.
-    fn by_terms(&mut self, delivery: &Delivery) -> Option<Cause> {
+    fn by_terms(&mut self, proven: &Proven, delivery: &Delivery) -> Option<Cause> {
         (delivery.is_refused && delivery.inquires).then_some(())?;
         let Ok(Answer::Refusal(why)) = self.asks.want(Ask::Refusal(delivery.block))? else {
             return None;
         };
-        Some(Cause::Barred(why))
+        (!self.note_refused(proven, &delivery.header.body)).then_some(Cause::Barred(why))
     }
 
     /// A large network has `faulty` + 1 backers only in dozens of groups. So most of one group will do, if
@@ -57,10 +73,7 @@ impl Producer {
         let too_slow = |whom| Cause::Slow(format!("it is too slow for its backers: {whom}"));
         let slow_backers = delivery.slow_backers();
         let (header, faulty) = (&delivery.header.body, proven.validator_set.thresholds().faulty());
-        let stated = self.queue.get(PostId::of(header))?.newest().signed.wishes.cpu_ms;
-        if stated.is_none() && header.cpu_ms.is_some() && slow_backers > faulty.min(1) {
-            self.timing.decline(header);
-            self.is_due(self.now.ms() + 1);
+        if slow_backers > faulty.min(1) && self.give_more_time(header) {
             return None;
         } else if slow_backers > faulty {
             return Some(too_slow("more than a third of the validators have declined it".into()));

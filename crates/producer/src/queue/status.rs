@@ -7,7 +7,7 @@ use crate::{
     view::{End, Win},
 };
 use lattice_http::wire::{BlockStatus, Stage};
-use lattice_protocol::{BlockId, RulingKind};
+use lattice_protocol::{BlockId, Header, RulingKind};
 
 /// The answer to a post that is taken. It can be made only from a synced record or a finality proof.
 #[derive(Debug)]
@@ -118,6 +118,17 @@ impl Producer {
         Some(status)
     }
 
+    /// What keeps the gateway from signing the post of this block again, if it must.
+    pub fn hitch(&self, block: &Header) -> Option<String> {
+        self.hitch_of(PostId::of(block))
+    }
+
+    fn hitch_of(&self, post: PostId) -> Option<String> {
+        let lacks_a_block = self.path.offers(post) && self.path.block_of(post).is_none();
+        let why = self.path.hitch.as_ref().filter(|_| lacks_a_block)?;
+        Some(format!("the gateway to be able to sign it: {}", why.detail))
+    }
+
     fn obstacle(&self, post: PostId) -> Option<String> {
         if self.lacks_bundle_of(post) {
             Some("its bundle, which this disk has lost, to be posted again".into())
@@ -125,6 +136,8 @@ impl Producer {
             Some("an ancestor, which this disk has lost, to be posted again".into())
         } else if self.view.proven().is_some() && !self.path.offers(post) {
             Some("the proof that tells whether it or a rival is final".into())
+        } else if let Some(why) = self.hitch_of(post) {
+            Some(why)
         } else if self.view.proven().is_some_and(|it| it.chain.awaits_turn(post.number)) {
             Some(lattice_http::wire::SHORTAGE_IN_WORDS.into())
         } else {

@@ -115,9 +115,12 @@ impl Producer {
             // The error may pass.
             self.asks.want(Ask::Bundle(signed.bundle_key(), None));
             let same = entry.blocks.iter().filter(|it| it.signed.bundle == signed.bundle);
-            for ask in Vec::from_iter(same.map(|it| Ask::Stored(it.signed.epoch, it.id))) {
-                if let Some(Ok(Answer::Bundle(bundle))) = self.asks.want(ask) {
-                    self.write_post(signed, &bundle);
+            for block in Vec::from_iter(same.cloned()) {
+                let stored = self.asks.want(Ask::Stored(block.signed.epoch, block.id));
+                if let Some(Ok(Answer::Bundle(bundle))) = stored {
+                    // An earlier release may have queued this header with another envelope.
+                    let is_same = bundle.hash() == signed.bundle;
+                    self.mend(if is_same { signed } else { block.signed }, &bundle);
                     break;
                 }
             }

@@ -88,8 +88,7 @@ impl Producer {
             Some(_) => return Finding::Unknown,
             None => return Finding::UnderWay,
         };
-        let body = header.mail.as_ref().map_or(bundle.hash(), |mail| mail.body);
-        if header.line != header.parent_line.then_hash(body) {
+        if !bundle.has_the_line_of(header) {
             return Finding::Flawed;
         }
         match self.jobs.want(Job::Rules(Run::of(header, bundle.clone(), false))) {

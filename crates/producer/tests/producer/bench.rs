@@ -1,6 +1,7 @@
 //! An edge with a clock of its own. It answers from a chain that the test sets, and calls no backer.
 
 use lattice_http::{Code, Problem, wire::BlockStatus};
+use lattice_mail::{Envelope, Mailbox, Opened};
 use lattice_producer::{
     Action, Answer, Ask, Batch, Bundle, Event, Job, Key, Output, Post, Producer, Proven, Record,
     Ticket,
@@ -38,6 +39,10 @@ pub struct Bench {
     pub withdrawn: Vec<Call>,
     pub polled: Vec<Call>,
     pub rulings: BTreeMap<BlockId, RulingKind>,
+    /// The blocks that a third and one refuse.
+    pub refused: BTreeSet<BlockId>,
+    /// Why no body can be prepared again, if so.
+    pub unprepared: Option<Code>,
     pub replies: BTreeMap<Ticket, Result<BlockStatus, Problem>>,
     pub net: Net,
     /// What each epoch lists. One that is left out lists nothing.
@@ -80,6 +85,8 @@ impl Bench {
             withdrawn: Vec::new(),
             polled: Vec::new(),
             rulings: BTreeMap::new(),
+            refused: BTreeSet::new(),
+            unprepared: None,
             replies: BTreeMap::new(),
             held: BTreeMap::new(),
             first_epoch: 1,
@@ -99,6 +106,13 @@ impl Bench {
 
     pub fn set_interval(&mut self, interval_ms: u32) {
         (self.chain.interval_ms, self.chain.allowance.interval_ms) = (interval_ms, interval_ms);
+    }
+
+    /// An order cuts the size of bundles, which drops the queue, and another takes that back.
+    pub fn drop_all(&mut self) {
+        let limit = std::mem::take(&mut self.chain.schedule[0].limits.bundle_bytes);
+        self.run(100);
+        self.chain.schedule[0].limits.bundle_bytes = limit;
     }
 
     /// Cuts the power, and starts on these records.
@@ -147,7 +161,9 @@ impl Bench {
 
     /// Another gateway's block.
     pub fn foreign(&self, parent: Tip, body: &str) -> Header {
-        Header { line: parent.line.then(body.as_bytes()), ..self.net.child(&chain(0), parent, 1) }
+        let (line, bundle) = (parent.line.then(body.as_bytes()), post(body, None).bundle);
+        let (chunk_root, bundle_bytes) = (bundle.hash(), body.len() as u32);
+        Header { line, chunk_root, bundle_bytes, ..self.net.child(&chain(0), parent, 1) }
     }
 
     pub fn include(&mut self, header: &Header) {
@@ -200,9 +216,10 @@ impl Bench {
                     self.answered.push((0, Event::Answer(ask, self.answer(ask))))
                 }
                 Action::Ask(ask) => self.asked.push((self.now_ms + self.round_trip_ms / 2, ask)),
-                Action::Run(job) => self
-                    .answered
-                    .push((self.now_ms + self.job_ms, Event::Ran(job.clone(), output(job)))),
+                Action::Run(job) => {
+                    let ran = Event::Ran(job.clone(), self.output(job));
+                    self.answered.push((self.now_ms + self.job_ms, ran))
+                }
                 Action::Call(call, Request::HandIn { .. }) => {
                     self.handed_in.insert(call.block);
                     self.calls.push(call);
@@ -263,6 +280,7 @@ impl Bench {
                 })
             }
             Ask::HeldSince(_) => self.answer(Ask::Held(self.net.validator_set.epoch())),
+            Ask::Refusal(id) if self.refused.contains(&id) => Ok(Answer::Refusal("too old".into())),
             Ask::Refusal(_) => Err(not_now()),
             Ask::Stored(_, id) => {
                 let bundle = self.stored.get(&id).cloned().unwrap_or(Err(Code::NoRecord));
@@ -276,14 +294,32 @@ pub fn head(rules: Digest, parent: Head, bundle: &Bundle) -> Head {
     Head(Digest::of("head", &(rules, parent, bundle.hash())).0)
 }
 
-fn output(job: Job) -> Result<Output, Problem> {
-    match job {
-        Job::Encode { bundle, .. } => Ok(Output::ChunkRoot(bundle.hash())),
-        Job::Stage(_) | Job::Vet { .. } => Ok(Output::Done),
-        Job::Rules(run) if run.bundle.bytes() == INVALID => Err(Code::InvalidBlock.because("no")),
-        Job::Rules(run) => {
-            let took_ms = run.bundle.bytes().len() as u32;
-            Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle), took_ms))
+/// A bundle with an envelope, for the child of a block whose own has the time `parent_ms`.
+pub fn enclosed(body: &[u8], parent_ms: u64, time_ms: u64) -> Bundle {
+    let mailbox = Mailbox { time_ms: parent_ms, ..Mailbox::default() };
+    Bundle::new(Envelope::new(mailbox, time_ms, Vec::new()).before(body))
+}
+
+impl Bench {
+    fn output(&self, job: Job) -> Result<Output, Problem> {
+        match job {
+            Job::Encode { bundle, .. } => Ok(Output::ChunkRoot(bundle.hash())),
+            Job::Stage(_) | Job::Vet { .. } => Ok(Output::Done),
+            Job::Rules(run) if run.bundle.bytes() == INVALID => {
+                Err(Code::InvalidBlock.because("no"))
+            }
+            Job::Rules(run) => {
+                let took_ms = run.bundle.bytes().len() as u32;
+                Ok(Output::Head(head(run.rules, run.parent_head, &run.bundle), took_ms))
+            }
+            Job::Prepare(it) => {
+                self.unprepared.map_or(Ok(()), |code| Err(code.because("the bench says no")))?;
+                let parent = self.core.header(it.parent).and_then(|it| it.mail.as_ref());
+                let body = Opened::new(it.bundle.bytes()).unwrap().body;
+                let bundle = enclosed(&body, parent.map_or(0, |it| it.time_ms), self.now_ms);
+                let mail = Opened::new(bundle.bytes()).unwrap().mail().into();
+                Ok(Output::Prepared(bundle.clone(), mail, head(it.rules, it.parent_head, &bundle)))
+            }
         }
     }
 }

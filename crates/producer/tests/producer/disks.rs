@@ -54,9 +54,7 @@ fn records_give_the_same_queue_in_any_order_and_twice() {
     let twin = bench.foreign(bench.chain.included, "a");
     let mut all = bench.queue(["a", "b", "c"]).to_vec();
     bench.finalize(&twin);
-    let producers = std::mem::take(&mut bench.chain.producers);
-    bench.run(100);
-    bench.chain.producers = producers;
+    bench.drop_all();
     all.extend(bench.queue(["b", "d"]));
     let statuses = |bench: &Bench| Vec::from_iter(all.iter().map(|it| bench.status(it)));
     let before = statuses(&bench);

@@ -126,9 +126,7 @@ fn a_block_from_before_lines_makes_no_post_lost() {
 fn a_dropped_post_frees_its_parent_also_after_a_restart_and_still_ends() {
     let mut bench = Bench::new();
     let [first, second] = bench.queue(["a", "b"]);
-    let producers = std::mem::take(&mut bench.chain.producers);
-    bench.run(100);
-    bench.chain.producers = producers;
+    bench.drop_all();
     bench.restart();
     assert_eq!([&first, &second].map(|it| bench.status(it).stage), [Stage::Dropped; 2]);
     assert_eq!(bench.ask(post("b", Some(first.id()))).unwrap_err().code, Code::Dropped);
@@ -147,10 +145,8 @@ fn a_backup_neither_drops_a_later_post_nor_revives_a_dropped_one() {
         let mut bench = Bench::new();
         let old = bench.queue(["a", "b"]);
         let mut backups = bench.disk.clone();
-        let producers = std::mem::take(&mut bench.chain.producers);
-        bench.run(100);
+        bench.drop_all();
         backups.extend(bench.disk.clone());
-        bench.chain.producers = producers;
         bench.run(100);
         let new = bench.queue(bodies);
         bench.finalize(&new[0]);

@@ -140,10 +140,8 @@ fn many_siblings_in_doubt_do_not_hide_a_stored_one() {
 fn an_old_log_takes_up_a_block_that_it_had_dropped() {
     let mut bench = Bench::new();
     let [first] = bench.queue(["a"]);
-    let producers = std::mem::take(&mut bench.chain.producers);
-    bench.run(100);
+    bench.drop_all();
     assert_eq!(bench.status(&first).stage, Stage::Dropped);
-    bench.chain.producers = producers;
     store(&mut bench, &first, "a");
     bench.restart();
     assert_eq!(bench.ask(post("new", None)).unwrap().parent, first.id());

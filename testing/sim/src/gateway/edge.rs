@@ -292,6 +292,9 @@ impl Edge {
                 (Ok(Output::ChunkRoot(bodies.root(bundle, *validators))), time)
             }
             Job::Stage(_) | Job::Vet { .. } => return Ok(Output::Done),
+            Job::Prepare(_) => {
+                return Err(Code::WrongMail.because("simulated teams make their own envelopes"));
+            }
             Job::Rules(run) => {
                 let schedule = home
                     .site
