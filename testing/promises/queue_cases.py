@@ -1,5 +1,7 @@
 """Cases on a gateway that must not give up what it has confirmed. cases.py runs them."""
 
+import shutil
+from pathlib import Path
 from typing import Any
 
 from acts import bring_back, each
@@ -111,3 +113,53 @@ def prepare_reads_the_archive(net: Net) -> bool:
     block = shop.insist(f"/blocks?parent={ZERO}&wait=final", bundle).json()["id"]
     wait_until_gone(net, f"/v1/blocks/{block}/bundle")
     return shop.insist(f"/prepare?parent={ZERO}", b"old").body == bundle
+
+
+def spoil(path: Path) -> None:
+    """Nothing is mapped at the start of a process's memory, so each read gives EIO, as that of a bad sector does."""
+    path.unlink()
+    path.symlink_to("/proc/self/mem")
+
+
+@case("landing")
+def bad_sectors_stop_no_gateway(net: Net) -> bool:
+    """The validators make up for unreadable files of the queue and of the mail (P11, P490; bugs 4220, 4225)."""
+    shop, tip = slow_shop(net)
+    gateway, block = shop.gateway, queue(shop, tip["id"], sending([("a", b"three")]), "&take=")
+    assert net.until_stored(gateway, block, 60_000)
+    gateway.kill()
+    [queued] = gateway.data.glob(f"queue/*{block}")
+    each(spoil, [queued, *(it for it in gateway.data.glob("mail/**/*") if it.is_file())])
+    limits(net, "--interval-ms", 200)
+    bring_back([gateway])
+    assert end_of(shop, block)["stage"] == "final"
+    until("its file has gone", lambda: not queued.is_symlink())
+    until("all its messages wait", lambda: shop.peer("a").get("ready") == 3)
+    letter = shop.insist("/outbox/a?after=0").body
+    return all(it in letter for it in (b"one", b"two", b"three")) and shop.make(b"next")["number"] == 3
+
+
+@case("landing")
+def unreadable_letter_is_not_passed_over(net: Net) -> bool:
+    """Only the sender's disk has it, so its receiver must not be told to skip it (P113; bug 4225)."""
+    begin(net, 10)
+    bank = Chain(net, "a", "")
+    Chain(net, "shop", "").gateway.kill()
+    block, file = bank.make(sending([("shop", b"only copy")]))["id"], bank.gateway.data / "mail/out/1"
+    until("it is filed", lambda: file.exists() and not list(bank.gateway.data.glob("queue/*")))
+    wait_until_gone(net, f"/v1/blocks/{bank.make(b'next')['id']}/bundle")
+    wait_until_gone(net, f"/v1/blocks/{block}/bundle")
+    bank.gateway.kill()
+    sound = file.read_bytes()
+    spoil(file)
+    bring_back([bank.gateway])
+
+    def names_the_file() -> bool:
+        answer = bank.call("/outbox/shop?after=0")
+        assert answer.status != 200
+        return b"out/1" in answer.body
+
+    until("it says why it waits", names_the_file)
+    (net.folder / "sound").write_bytes(sound)
+    shutil.move(net.folder / "sound", file)
+    return b"only copy" in bank.insist("/outbox/shop?after=0").body

@@ -7,8 +7,11 @@ use lattice_client::{blocking, describes};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_producer::{Key, PostId, Signed};
 use lattice_protocol::Header;
-use std::{cmp::Reverse, convert::Infallible, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
 
+/// Between two tries of a file that cannot be read. It holds up no other, and no post.
+const REREAD_PAUSE: Duration = Duration::from_secs(10);
 /// Of the bundles of dropped posts, and of envelopes that were replaced. Two of the longest queues fit. A team
 /// that has one block after another dropped in the same place must not fill its disk.
 const MOST_SPARE_BYTES: u64 = 6 << 30;
@@ -39,54 +42,73 @@ fn beyond(most_bytes: u64, mut spare: Vec<(Key, Signed)>) -> Vec<(Key, Signed)> 
 
 impl Gateway {
     pub(crate) async fn keep_retiring(self: &Arc<Self>) -> Infallible {
-        let mut changes = self.state.subscribe();
+        let (mut changes, mut unreadable) = (self.state.subscribe(), BTreeMap::new());
         loop {
             changes.mark_unchanged();
+            unreadable.retain(|_, until: &mut Instant| *until > Instant::now());
             let mut spare = Vec::new();
             for (key, Queued { signed, .. }) in self.log.queued() {
-                let Some(signed) = signed else {
-                    self.reread(key).await;
-                    continue;
-                };
-                let (end, is_spare) = {
+                let (end, is_spare) = signed.as_ref().map_or((None, false), |signed| {
                     let state = self.state.borrow();
-                    (end_of(&state, &signed), state.unsynced == 0 && !state.core.is_in_use(&signed))
+                    (end_of(&state, signed), state.unsynced == 0 && !state.core.is_in_use(signed))
+                });
+                let read = match (signed, end) {
+                    _ if unreadable.contains_key(&key) => continue,
+                    (Some(signed), Some(end)) => self.retire(key, signed, end).await,
+                    // Until then its team may post it again.
+                    (None, _) if key.number() <= self.final_number() => self.reread(key).await,
+                    (signed, _) => {
+                        spare.extend(signed.filter(|_| is_spare).map(|it| (key, it)));
+                        continue;
+                    }
                 };
-                match end {
-                    Some(end) => self.retire(key, signed, end).await,
-                    None => spare.extend(is_spare.then_some((key, signed))),
+                if let Err(error) = read
+                    && !self.do_without(key).await
+                {
+                    tracing::error!(%error, "this file may have a final block's only copy, and is tried again");
+                    unreadable.insert(key, Instant::now() + REREAD_PAUSE);
                 }
             }
             for (key, signed) in beyond(MOST_SPARE_BYTES, spare) {
                 let end = BlockStatus::new(&signed.header, Stage::Dropped);
                 tracing::warn!(block = %end.id, "too many bundles are dropped, so the oldest goes");
-                self.retire(key, signed, end).await;
+                if self.retire(key, signed, end).await.is_err() {
+                    self.remove_queued(key).await;
+                }
             }
             // Several ends come together, and each event would bring a pass over the whole queue.
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-            _ = changes.changed().await;
+            sleep(Duration::from_millis(10)).await;
+            _ = timeout(REREAD_PAUSE, changes.changed()).await;
         }
     }
 
-    /// Until its number is final, its team may post it again.
-    async fn reread(&self, key: Key) {
-        if key.number() <= self.final_number() {
-            self.insist((self.log.clone(), key), |_, (log, key)| log.reread(*key)).await;
-            self.change(|_| ());
-        }
+    async fn reread(&self, key: Key) -> Result<(), DiskError> {
+        let log = self.log.clone();
+        blocking(move || log.reread(key)).await.inspect(|()| self.change(|_| ()))
     }
 
-    async fn retire(&self, key: Key, signed: Signed, end: BlockStatus) {
+    /// For a file that cannot be read. Returns whether the validators have made up for it.
+    async fn do_without(&self, key: Key) -> bool {
+        let fetch = async {
+            let proof = self.due_proof(key.number()).await.ok()?;
+            Some((self.questions.client.bundle(proof.ruling.block).await.ok()?, proof))
+        };
+        let Ok(Some((bundle, proof))) = timeout(REREAD_PAUSE, fetch).await else { return false };
+        self.preserve(vec![proof.header.clone()], &bundle, &BlockStatus::ruled(&proof)).await;
+        self.remove_queued(key).await;
+        true
+    }
+
+    /// It fails only if the bundle cannot be read just now.
+    async fn retire(&self, key: Key, signed: Signed, end: BlockStatus) -> Result<(), DiskError> {
         if !end.stage.is_dead() && (self.archive.is_some() || signed.header.mail.is_some()) {
-            let log = self.log.clone();
-            let read = self.insist((log, signed.bundle_key()), |_, (log, key)| {
-                match log.bundle(*key, false) {
-                    // The archive and the outbox then get it from the validators.
-                    Err(error) if error.is_a_loss() => Ok(None),
-                    bundle => bundle.map(Some),
-                }
-            });
-            if let Some(bundle) = read.await {
+            let (log, bundle) = (self.log.clone(), signed.bundle_key());
+            let read = match blocking(move || log.bundle(bundle, false)).await {
+                // The archive and the outbox then get it from the validators.
+                Err(error) if error.is_a_loss() => None,
+                bundle => Some(bundle?),
+            };
+            if let Some(bundle) = read {
                 let mut headers = {
                     let core = &self.state.borrow().core;
                     let all = core.blocks_at(end.number).filter(|it| it.1.bundle == signed.bundle);
@@ -101,6 +123,7 @@ impl Gateway {
             }
         }
         self.remove_queued(key).await;
+        Ok(())
     }
 
     /// Keeps what a block that may be final leaves behind. Its `bundle` has had these `headers`.
@@ -135,5 +158,31 @@ impl Gateway {
     pub(crate) fn has_filed(&self, last: u64) -> bool {
         let first = self.log.first_queued().into_iter().chain(self.inheritance.first_queued());
         first.min().is_none_or(|number| number > last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Digest;
+    use lattice_relay::testing::{Net, chain};
+
+    #[test]
+    fn only_the_oldest_spare_bundles_beyond_the_bound_go() {
+        let net = Net::new(4, 1);
+        let header = net.child(&chain(0), net.state.chain(&chain(0)).unwrap().included, 1);
+        let spare = |turn| {
+            let header = Header { bundle_bytes: 100, ..header.clone() };
+            let (bundle, module) = (Digest::ZERO, Digest::ZERO);
+            let (wishes, is_on_own, is_early) = Default::default();
+            let signed =
+                Signed { turn, epoch: 1, header, bundle, module, wishes, is_on_own, is_early };
+            (signed.bundle_key(), signed)
+        };
+        let gone = |most_bytes| {
+            let all = beyond(most_bytes, [2, 4, 1, 3].map(spare).into());
+            Vec::from_iter(all.iter().map(|it| it.1.turn))
+        };
+        assert_eq!((gone(400), gone(299)), (vec![], vec![2, 1]));
     }
 }

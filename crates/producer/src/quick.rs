@@ -55,12 +55,10 @@ impl Producer {
         self.quick_proofs().find(|it| it.0 == id).map(|it| it.1)
     }
 
-    /// Whether this block or a descendant has one.
+    /// Whether this block or a descendant has one, or has the ruling that has taken its place.
     pub fn is_quickly_final(&self, block: &Header) -> bool {
-        let parent = |child: &&Header| self.view.header(child.parent);
-        self.quick_proofs().any(|(_, proof)| {
-            let mut line = std::iter::successors(Some(&proof.header), parent);
-            line.find(|it| it.number <= block.number) == Some(block)
-        })
+        let quick = self.quick_proofs().map(|it| it.0);
+        let mut proven = quick.chain(self.view.first_ruled_from(block.number));
+        proven.any(|id| self.view.ancestor(id, block.number) == Some(block))
     }
 }

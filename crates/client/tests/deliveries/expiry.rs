@@ -114,7 +114,7 @@ async fn final_blocks_are_not_called_refused_and_their_child_goes_on() {
     let blocks = [gateway.post().await, gateway.post().await, gateway.post().await];
     gateway.finalize(blocks[1].header.tip());
     for block in &blocks[..2] {
-        assert_eq!(gateway.stage(block.id, 60_000).await, Stage::Expired);
+        assert_eq!(gateway.stage(block.id, 60_000).await, Stage::Final);
     }
     assert_eq!(gateway.stage(blocks[2].id, 0).await, Stage::Received);
     assert_eq!(gateway.post().await.parent, blocks[2].id);
@@ -146,7 +146,7 @@ async fn a_post_on_an_expired_block_that_is_the_final_tip_can_be_repeated() {
     let gateway = Gateway::start().await;
     let parent = gateway.post().await;
     gateway.finalize(parent.header.tip());
-    assert_eq!(gateway.stage(parent.id, 60_000).await, Stage::Expired);
+    assert_eq!(gateway.stage(parent.id, 60_000).await, Stage::Final);
     let on_it = format!("parent={}", parent.id);
     assert_eq!(gateway.post_with(&on_it).await.id, gateway.post_with(&on_it).await.id);
 }

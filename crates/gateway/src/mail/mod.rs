@@ -80,6 +80,8 @@ struct Held {
     losses: u64,
     /// Those letters, as `sent` had them.
     lost: BTreeMap<ChainName, BTreeMap<Origin, Range<u64>>>,
+    /// Files of sent letters that could not be read, and why. They may have the only copies.
+    unread: BTreeMap<Origin, String>,
     /// The import has left files out, which the next start may bring.
     awaits_a_backup: bool,
     /// Blocks that may be final, whose envelopes wait for a proof.
@@ -158,7 +160,7 @@ impl Gateway {
     ) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
         let load = move |disk: &super::Folder| {
-            Ok((store.load(disk)?, store.tallies()?, store.spares(disk)?, store))
+            Ok((store.load(disk)?, store.tallies(), store.spares(disk)?, store))
         };
         let (held, tallies, spares, store) = self.on_disk(load).await?;
         *self.office.tallies.lock() = tallies;

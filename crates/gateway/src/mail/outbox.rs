@@ -66,11 +66,23 @@ impl Outbox<'_> {
 
     /// The operator may have put a lost file back.
     async fn regain(&self, least: u64) -> Result<(), Problem> {
+        let unread = self.0.office.held.borrow().unread.clone();
+        for origin in unread.into_keys() {
+            let read = self.0.in_store(move |store, _| store.all_sent(origin)).await;
+            self.0.office.change(|held| held.note_reading(origin, read));
+        }
         let lost = self.0.office.held.borrow().lost.get(self.1).cloned().unwrap_or_default();
         for (origin, _) in lost.into_iter().filter(|(_, numbers)| numbers.end > least) {
             let to = self.1.clone();
             let read = self.0.in_store(move |store, _| store.sent(origin, &to));
-            let Some(letter) = read.await.map_err(|_| disk_fails())? else { continue };
+            let letter = match read.await {
+                Ok(Some(letter)) => letter,
+                Ok(None) => continue,
+                Err(error) => {
+                    self.0.office.change(|held| held.note_reading(origin, Err(error)));
+                    continue;
+                }
+            };
             self.0.office.change(|held| {
                 held.lost.entry(self.1.clone()).or_default().remove(&origin);
                 held.note_sent(origin, &vec![(self.1.clone(), letter)]);
@@ -89,7 +101,8 @@ impl Outbox<'_> {
             let (mut next, mut lost) = (first, Vec::new());
             for (origin, numbers) in files {
                 if numbers.contains(&next) && pile.bytes() < most_bytes {
-                    let Some(letter) = store.sent(origin, &to)? else {
+                    // The next try tells an unreadable file from a damaged one.
+                    let Ok(Some(letter)) = store.sent(origin, &to) else {
                         disk.is_in_place()?;
                         lost.push(origin);
                         next = numbers.end;
@@ -180,6 +193,13 @@ impl Outbox<'_> {
         if timeout(5 * PAUSE, look).await.is_ok() {
             gateway.prove_all().await?;
             let letter = self.anywhere(tip, after, sent).await?;
+            let start = letter.as_ref().map_or(sent, |it| it.numbers().start);
+            if start > first
+                && let Err(why) = gateway.unless_unread()
+                && gateway.received_by(to).await < Some(start)
+            {
+                return Err(why);
+            }
             // Another reader may have found damage meanwhile.
             return held.borrow().has_looked(tip).then_some(letter).ok_or_else(still_looking);
         }
@@ -234,6 +254,7 @@ impl Outbox<'_> {
                 letter => return Ok(Some(encode(&letter?))),
             }
             // They have no proof without a later message, so they are lost once that is.
+            gateway.unless_unread()?;
             if !has_looked() {
                 return Err(still_looking());
             } else if had_looked {
@@ -273,6 +294,14 @@ pub(super) async fn outbox(
 }
 
 impl Gateway {
+    /// No message is called lost while a file that may have it cannot be read.
+    fn unless_unread(&self) -> Result<(), Problem> {
+        self.office.held.borrow().unread.values().next().map_or(Ok(()), |error| {
+            let why = format!("those messages may be in a file that cannot be read ({error})");
+            Err(Code::Unavailable.because(format!("{why}; removing it gives them up")))
+        })
+    }
+
     /// A receiver's own mailbox proves how many messages it has taken.
     pub(super) async fn forget_what_has_arrived(&self) -> Infallible {
         loop {

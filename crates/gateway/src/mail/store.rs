@@ -68,6 +68,11 @@ pub(super) fn read<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, DiskEr
     Ok(value)
 }
 
+/// For what a start can do without. The network is asked for it, and the file is left as it is.
+fn if_readable<T: BorshDeserialize>(path: &Path) -> Option<T> {
+    read(path).inspect_err(|error| tracing::error!(%error, "a file is passed over")).ok()?
+}
+
 fn name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
 }
@@ -82,17 +87,18 @@ impl Store {
         let mut files = self.list(disk, "mailboxes")?;
         files.push(self.root.join("mailbox"));
         for path in &files {
-            if let Some(newer) = read::<(u64, Mailbox)>(path)?.filter(|it| it.0 > held.number) {
+            if let Some(newer) = if_readable::<(u64, Mailbox)>(path).filter(|it| it.0 > held.number)
+            {
                 (held.number, held.mailbox) = newer;
             }
         }
         *self.mailboxes.lock() = Mailboxes { newest: held.number, files };
         for path in self.list(disk, OFFERED)? {
-            held.offered.extend(read::<(u64, Mailbox)>(&path)?.map(|it| it.1));
+            held.offered.extend(if_readable::<(u64, Mailbox)>(&path).map(|it| it.1));
         }
         let mut letters = Vec::new();
         for path in self.list(disk, "in")? {
-            letters.extend(read::<Letter>(&path)?);
+            letters.extend(if_readable::<Letter>(&path));
         }
         // A backup that was copied over the folder can bring letters that overlap.
         letters.sort_by_key(|letter| letter.numbers().start);
@@ -113,7 +119,7 @@ impl Store {
         for path in self.list(disk, "out")? {
             let whole = name(&path).parse().ok().map(Origin::Final);
             let Some(origin) = whole.or(block_named(&path).map(Origin::Envelope)) else { continue };
-            held.note_sent(origin, &read(&path)?.unwrap_or_default());
+            held.note_reading(origin, self.all_sent(origin));
         }
         held.unproven
             .extend(self.list(disk, "unproven")?.iter().filter_map(|path| block_named(path)));
@@ -212,8 +218,8 @@ impl Store {
         disk.write(&path, &encode(&all))
     }
 
-    pub fn tallies(&self) -> Result<Tallies, DiskError> {
-        Ok(read(&self.root.join("tallies"))?.unwrap_or_default())
+    pub fn tallies(&self) -> Tallies {
+        if_readable(&self.root.join("tallies")).unwrap_or_default()
     }
 
     pub fn keep_tallies(&self, disk: &Folder, all: &Tallies) -> Result<(), DiskError> {
@@ -243,13 +249,25 @@ impl Store {
     }
 
     pub fn sent(&self, origin: Origin, to: &ChainName) -> Result<Option<Letter>, DiskError> {
-        let sent: Sent = read(&self.sent_path(origin))?.unwrap_or_default();
+        let sent = self.all_sent(origin)?;
         Ok(sent.into_iter().find(|(receiver, _)| receiver == to).map(|(_, letter)| letter))
+    }
+
+    pub fn all_sent(&self, origin: Origin) -> Result<Sent, DiskError> {
+        Ok(read(&self.sent_path(origin))?.unwrap_or_default())
     }
 }
 
 impl Held {
+    pub fn note_reading(&mut self, origin: Origin, read: Result<Sent, DiskError>) {
+        match read {
+            Ok(sent) => self.note_sent(origin, &sent),
+            Err(error) => _ = self.unread.insert(origin, error.to_string()),
+        }
+    }
+
     pub fn note_sent(&mut self, origin: Origin, sent: &Sent) {
+        self.unread.remove(&origin);
         for (to, letter) in sent {
             self.sent.entry(to.clone()).or_default().insert(origin, letter.numbers());
         }

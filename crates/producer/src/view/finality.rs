@@ -66,9 +66,9 @@ impl Finality {
 }
 
 impl End {
-    /// Its ruling has expired. Its team may have been told of the block that a `quick` proof has shown final.
-    pub(super) fn without_ruling(post: PostId, quick: Option<&Header>) -> Self {
-        quick
+    /// Its ruling has expired. A quick proof or a final descendant may still show the block in its place.
+    pub(super) fn without_ruling(post: PostId, implied: Option<&Header>) -> Self {
+        implied
             .filter(|it| PostId::of(it) == post)
             .map_or(Self::Expired, |it| Self::Final(Win(it.id())))
     }

@@ -124,7 +124,7 @@ impl View {
         let by_age = || {
             self.expired
                 .contains(&post.number)
-                .then(|| End::without_ruling(post, self.quickly_final(post.number)))
+                .then(|| End::without_ruling(post, self.implied_final(post.number)))
         };
         by_own_number().or_else(by_parent).or_else(by_age)
     }
@@ -137,10 +137,22 @@ impl View {
         }
     }
 
-    /// The block with this number, if it or a descendant has had a quick proof.
-    fn quickly_final(&self, number: u64) -> Option<&Header> {
-        let proven = self.header(*self.quick.range(number..).next()?.1);
-        std::iter::successors(proven, |it| self.header(it.parent)).find(|it| it.number <= number)
+    /// The block with this number, if headers lead down to it from one that is known to be final.
+    fn implied_final(&self, number: u64) -> Option<&Header> {
+        let quick = self.quick.range(number..).next().map(|it| *it.1);
+        let tip = self.proven.as_ref().map(|it| it.chain.finalized.id);
+        let mut proven = [quick, self.first_ruled_from(number), tip].into_iter().flatten();
+        proven.find_map(|id| self.ancestor(id, number))
+    }
+
+    pub fn first_ruled_from(&self, number: u64) -> Option<BlockId> {
+        self.finals.range(number..).next().map(|it| it.1.tip().id)
+    }
+
+    /// That with this number, which may be the block itself, if all headers between are here.
+    pub fn ancestor(&self, id: BlockId, number: u64) -> Option<&Header> {
+        let mut line = std::iter::successors(self.header(id), |it| self.header(it.parent));
+        line.find(|it| it.number <= number).filter(|it| it.number == number)
     }
 
     /// Whether its line may be a guess, so that another line at its number shows nothing. It is none if

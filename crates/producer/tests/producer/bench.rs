@@ -53,7 +53,7 @@ pub struct Bench {
     pub stored: BTreeMap<BlockId, Result<Bundle, Code>>,
     any_proof: Proof,
     headers: BTreeMap<BlockId, Header>,
-    finals: BTreeMap<u64, Header>,
+    pub finals: BTreeMap<u64, Header>,
     unwritten: Vec<Batch>,
     /// Each question is answered as things stand half way.
     asked: Vec<(u64, Ask)>,

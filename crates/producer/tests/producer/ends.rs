@@ -159,3 +159,16 @@ fn a_backup_neither_drops_a_later_post_nor_revives_a_dropped_one() {
         assert_eq!(bench.handed_in.contains(&old[1].id()), old == new);
     }
 }
+
+/// Bug 4029.
+#[test]
+fn posts_whose_proofs_have_expired_are_final_if_the_tip_descends_from_them() {
+    let mut bench = Bench::new();
+    let blocks = bench.queue(["a", "b", "c"]);
+    blocks.iter().for_each(|it| bench.finalize(it));
+    bench.expired = 2;
+    bench.restart();
+    bench.run(100);
+    assert_eq!(blocks.each_ref().map(|it| bench.status(it).stage), [Stage::Final; 3]);
+    assert_eq!(bench.ask(post("a", Some(BlockId::ZERO))).unwrap().id, blocks[0].id());
+}

@@ -52,6 +52,27 @@ fn it_covers_the_ancestors_and_outlasts_a_power_cut_with_the_bundle() {
     );
 }
 
+/// Bug 4223. An answer that was made before the ruling asks for the quick proof after it.
+#[test]
+fn a_block_stays_proven_when_a_ruling_takes_the_place_of_its_quick_proof() {
+    let mut bench = Bench::new();
+    let blocks = bench.queue(["a", "b", "c"]);
+    bench.run(50);
+    prove(&mut bench, &blocks[1]);
+    bench.run(50);
+    // The child's proof is the first to come.
+    for ruled in [&blocks[1], &blocks[0]] {
+        bench.finals.insert(ruled.number, ruled.clone());
+        bench.include(&blocks[1]);
+        bench.run(10_000);
+        assert_eq!(bench.core.quick_proofs().count(), 0);
+        assert_eq!(
+            blocks.each_ref().map(|it| bench.core.is_quickly_final(it)),
+            [true, true, false]
+        );
+    }
+}
+
 #[test]
 fn validators_who_have_gone_back_cannot_call_a_proven_post_lost() {
     let mut bench = Bench::new();
@@ -74,12 +95,16 @@ fn it_stays_final_although_its_ruling_has_expired_unseen() {
     prove(&mut bench, &blocks[1]);
     bench.run(50);
     blocks.iter().for_each(|it| bench.finalize(it));
-    bench.expired = 3;
+    // No header leads down from the tip, or that would show them all final.
+    let next = bench.foreign(blocks[3].tip(), "e");
+    let tip = bench.foreign(next.tip(), "f");
+    bench.finalize(&tip);
+    bench.expired = 5;
     for _ in 0..2 {
         bench.restart();
         bench.run(1000);
         let stages = blocks.each_ref().map(|it| bench.status(it).stage);
-        assert_eq!(stages, [Stage::Final, Stage::Final, Stage::Expired, Stage::Final]);
+        assert_eq!(stages, [Stage::Final, Stage::Final, Stage::Expired, Stage::Expired]);
         assert_eq!(bench.ask(post("a", Some(BlockId::ZERO))).unwrap().id, blocks[0].id());
     }
 }
