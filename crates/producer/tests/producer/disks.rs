@@ -89,3 +89,17 @@ fn the_log_keeps_the_open_bundles_and_the_last_512_ends() {
     assert!(bench.core.status(all[87].id()).is_none());
     assert_eq!(bench.status(&all[88]).stage, Stage::Final);
 }
+
+/// Bug 4034.
+#[test]
+fn a_lost_block_does_not_hide_an_outage() {
+    let mut bench = Bench::new();
+    bench.queue(["a"]);
+    bench.disk.retain(|key, _| !key.is_bundle());
+    bench.restart();
+    bench.run(1000);
+    bench.is_cut_off = true;
+    bench.run(60_000);
+    let causes = Vec::from_iter(bench.core.hindrances(bench.now_ms).map(|it| it.detail)).join(". ");
+    assert!(causes.contains("its disk lacks") && causes.contains("cannot finalize"), "{causes}");
+}
