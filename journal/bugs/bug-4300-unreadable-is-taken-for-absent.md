@@ -6,7 +6,7 @@
 |---|---|---|
 | A queued block, with the copy of its record | It was deleted once its number was final, and not archived. | It is read again, and goes only if it is damaged or [validators make up for it](bug-4220-a-bad-sector-in-the-queue.md). |
 | `proven` | The seal that exposes restored validators was forgotten, and written over. | The start waits for it, and logs why. |
-| A later epoch's `genesis` | The gateway began in an earlier epoch, whose validators may be gone. | The start fails, and names the file. |
+| A later epoch's `genesis` | The gateway began in an earlier epoch, whose validators may be gone. | The start fails and names the file, unless an import mends it. |
 
 **It costs** availability: a lasting bad sector in either of the last two needs an operator, who removes the file. The file `locations` is still passed over, since it holds only hints.
 

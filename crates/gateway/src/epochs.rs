@@ -24,14 +24,20 @@ pub(crate) fn home(data: &Path, epoch: u32) -> PathBuf {
     if epoch == 1 { data.into() } else { data.join(format!("epoch-{epoch}")) }
 }
 
-/// The newest epoch whose genesis is sound under `data`. An earlier one must not stand in for one that cannot
-/// be read, since its validators may be gone.
+/// The newest epoch whose genesis is sound under `data`, for an import that may yet mend the others.
 pub(crate) fn kept(data: &Path) -> Result<Option<Arc<ValidatorSet>>, DiskError> {
+    newest_by(data, |path| Ok(sealed::read(path).unwrap_or_default()))
+}
+
+fn newest_by(
+    data: &Path,
+    read: impl Fn(&Path) -> Result<Option<Vec<u8>>, DiskError>,
+) -> Result<Option<Arc<ValidatorSet>>, DiskError> {
     let number = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix("epoch-")?.parse().ok();
     let mut numbers: Vec<u32> = entries(data)?.into_iter().filter_map(number).collect();
     numbers.sort();
     for number in numbers.into_iter().rev() {
-        let json = sealed::read(&home(data, number).join(GENESIS))?;
+        let json = read(&home(data, number).join(GENESIS))?;
         if let Some(Ok(epoch)) = json.map(|it| ValidatorSet::from_json(&it)) {
             return Ok(Some(epoch));
         }
@@ -45,7 +51,8 @@ pub(crate) fn locate(
     given: &Arc<ValidatorSet>,
     is_new: bool,
 ) -> Result<Arc<ValidatorSet>, DiskError> {
-    let Some(kept) = kept(data)? else {
+    // An earlier epoch must not stand in for one that cannot be read, since its validators may be gone.
+    let Some(kept) = newest_by(data, sealed::read)? else {
         let all = std::iter::successors(Some(given.clone()), |it| it.predecessor());
         return Ok(all.last().filter(|_| !is_new).unwrap_or(given.clone()));
     };

@@ -53,9 +53,11 @@ mod tests {
     fn an_unreadable_genesis_does_not_give_an_earlier_epoch() {
         let data = tempfile::tempdir().unwrap();
         fs::create_dir(data.path().join("epoch-2")).unwrap();
-        assert!(crate::epochs::kept(data.path()).unwrap().is_none());
+        let first = lattice_relay::testing::Net::new(4, 1).validator_set;
+        let locate = || crate::epochs::locate(data.path(), &first, false);
+        assert_eq!(locate().unwrap().epoch(), 1);
         fs::create_dir(data.path().join("epoch-2/genesis")).unwrap();
-        let error = crate::epochs::kept(data.path()).err().unwrap();
+        let error = locate().err().unwrap();
         assert!(error.to_string().contains("epoch-2/genesis"), "{error}");
     }
 }
