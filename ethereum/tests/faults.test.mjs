@@ -36,6 +36,7 @@ function load(net) {
   return async function stopAndCheck() {
     going = false;
     await running;
+    await net.synced();
     await net.finalReceipt(await net.send(8, {}));
     for (const [number, { hash, transactions }] of finals) {
       assert.equal((await block(net.rpc, number)).hash, hash);
@@ -104,6 +105,7 @@ test("with a gateway that misleads it", async (t) => {
   let meddle = honest;
   await net.kill(net.node);
   await net.startNode({ "--gateway": await net.proxy((...request) => meddle(...request)) });
+  await net.synced();
   const token = await net.deploy(0, compile().Token);
 
   await t.test("a transaction that the rules refuse is found, and only that one is dropped", async () => {
@@ -152,10 +154,12 @@ test("with a gateway that misleads it", async (t) => {
     assert.deepEqual((await net.ask("eth_getFilterChanges", filter)).map((log) => log.removed), [false]);
 
     const rival = await net.addNode("rival", { "--produce": net.accounts[7].address });
+    await net.synced(rival.rpc);
     const winner = await net.finalReceipt(await net.send(3, { value: 2n }, rival.rpc), rival.rpc);
     await net.kill(rival);
     meddle = honest;
     const again = await net.finalReceipt(hash);
+    await net.synced();
     assert.notEqual(again.blockHash, doomed.blockHash);
     assert.deepEqual(await net.finalReceipt(winner.transactionHash), winner);
     assert.equal(await net.ask("eth_getTransactionByHash", lostNonce), null);
@@ -189,6 +193,7 @@ test("a producer that forges the state is caught, and its lying backers are disa
   };
   const payment = await net.sign(1, { value: 1n });
   await net.startNode({ "--gateway": await net.proxy(hold) });
+  await net.synced();
   await net.ask("eth_sendRawTransaction", payment);
   await until("a block on the final tip", async () => held && (await (await fetch(chain)).json()).final.id === held.parent);
   const [, bundle] = await held.pass();

@@ -175,6 +175,11 @@ export class Devnet {
     return rpc(this.rpc, method, ...params);
   }
 
+  /** A node that has not caught up denies nothing, and a new one takes no transaction. */
+  synced(url = this.rpc) {
+    return until("its catching up", async () => (await rpc(url, "eth_syncing")) === false);
+  }
+
   async finalized(url = this.rpc) {
     return Number((await rpc(url, "eth_getBlockByNumber", "finalized", false)).number);
   }

@@ -1,28 +1,22 @@
-//! Runs a block once, which gives its header, its receipts, its new state and its witness.
+//! Runs transactions. The rules' own code runs those of a block, in a [`Draft`]. ethrex's EVM only
+//! answers calls and traces, in a [`Machine`].
 
 pub mod cost;
+mod draft;
+mod meter;
 pub mod state;
 
-use crate::store::{Layer, Store};
-use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
-use cost::{Cost, Metered};
-use ethrex_common::types::requests::compute_requests_hash;
-use ethrex_common::types::{
-    Block, BlockBody, BlockHeader, ELASTICITY_MULTIPLIER, Receipt, Transaction, Withdrawal,
-    compute_receipts_root_and_logs_bloom, compute_transactions_root, compute_withdrawals_root,
-};
-use ethrex_common::{Address, validation::validate_block_pre_execution};
-use ethrex_crypto::NativeCrypto;
-use ethrex_rlp::encode::RLPEncode;
+pub use draft::{Draft, Sealed, rerun};
+
+use cost::Cost;
 use ethrex_vm::{Evm, EvmError};
-use rayon::prelude::*;
+use meter::Metered;
 use state::State;
 use std::sync::Arc;
 
 /// The EVM on the state after a block, which holds each transaction to a limit.
 pub struct Machine {
-    pub state: Arc<State>,
+    state: Arc<State>,
     pub vm: Evm,
     precompiles: Arc<Metered>,
 }
@@ -30,11 +24,10 @@ pub struct Machine {
 /// Why a transaction was not applied.
 #[derive(Debug)]
 pub enum Misfit {
-    /// It has changed nothing.
     Invalid(String),
-    /// It has left the machine in a state that must not be used.
     TooCostly,
-    Fault(EvmError),
+    /// The state cannot be read.
+    Fault(anyhow::Error),
 }
 
 impl std::fmt::Display for Misfit {
@@ -44,7 +37,7 @@ impl std::fmt::Display for Misfit {
             Self::TooCostly => f.write_str(
                 "the transaction reads more state, or needs more time, than a block can give it",
             ),
-            Self::Fault(fault) => fault.fmt(f),
+            Self::Fault(fault) => write!(f, "{fault:#}"),
         }
     }
 }
@@ -75,120 +68,7 @@ impl Machine {
             _ if !cost.within(limit) => Err(Misfit::TooCostly),
             Ok((result, _)) => Ok((result, cost)),
             Err(EvmError::Transaction(why)) => Err(Misfit::Invalid(why)),
-            Err(fault) => Err(Misfit::Fault(fault)),
+            Err(fault) => Err(Misfit::Fault(fault.into())),
         }
     }
-}
-
-/// A block that is being filled.
-pub struct Draft {
-    machine: Machine,
-    header: BlockHeader,
-    pub transactions: Vec<Transaction>,
-    receipts: Vec<Receipt>,
-    gas_used: u64,
-    pub cost: Cost,
-}
-
-pub struct Sealed {
-    pub block: Block,
-    pub receipts: Vec<Receipt>,
-    pub layer: Layer,
-    /// Of each account that has changed. A delegation raises one that has sent nothing.
-    pub nonces: Vec<(Address, u64)>,
-    pub cost: Cost,
-    /// The block and its witness, as the rules take them.
-    pub body: Bytes,
-}
-
-impl Draft {
-    /// `header` has all that a producer chooses. Its results are filled in later.
-    pub fn new(store: &Store, parent: &BlockHeader, header: &BlockHeader) -> Result<Self> {
-        let mut machine = Machine::new(Arc::new(State::after(store, parent)));
-        machine.vm.apply_system_calls(header)?;
-        let (header, cost) = (header.clone(), Cost::default());
-        Ok(Self { machine, header, transactions: vec![], receipts: vec![], gas_used: 0, cost })
-    }
-
-    /// The parent's state, which records what this block reads.
-    pub fn state(&self) -> Arc<State> {
-        self.machine.state.clone()
-    }
-
-    pub fn has_gas_for(&self, tx: &Transaction) -> bool {
-        tx.gas_limit() <= self.header.gas_limit - self.gas_used
-    }
-
-    pub fn apply(&mut self, tx: &Transaction, limit: Cost) -> Result<(), Misfit> {
-        let sender = tx.sender(&NativeCrypto).map_err(|why| Misfit::Invalid(why.to_string()))?;
-        if !self.has_gas_for(tx) || tx.tx_type() as u8 > crate::pool::LAST_TYPE {
-            return Err(Misfit::Invalid(
-                "the block has no gas for it, or knows no such type".into(),
-            ));
-        }
-        let (receipt, cost) = self.machine.within(limit, |vm| {
-            let (receipt, report) = vm.execute_tx(tx, &self.header, &mut self.gas_used, sender)?;
-            Ok((receipt, report.gas_spent + report.gas_refunded))
-        })?;
-        let bytes = tx.encode_canonical_len() as u64;
-        self.cost = self.cost.plus(cost).plus(Cost { ns: 0, bytes });
-        self.receipts.push(receipt);
-        self.transactions.push(tx.clone());
-        Ok(())
-    }
-
-    /// Only Ethereum's tests have withdrawals. The rules refuse them.
-    pub fn seal(self, withdrawals: Vec<Withdrawal>) -> Result<Sealed> {
-        let Self { machine: Machine { mut vm, state, .. }, transactions, receipts, .. } = self;
-        let requests = vm.extract_requests(&receipts, &self.header)?;
-        let requests: Vec<_> = requests.iter().map(|request| request.encode()).collect();
-        vm.process_withdrawals(&withdrawals)?;
-        let changes = vm.get_state_transitions()?;
-        let nonces = changes.iter().filter_map(|it| Some((it.address, it.info.as_ref()?.nonce)));
-        let nonces = nonces.collect();
-        let (updated, ((receipts_root, logs_bloom), transactions_root)) = rayon::join(
-            || state.update(changes),
-            || {
-                let logs = compute_receipts_root_and_logs_bloom(&receipts, &NativeCrypto);
-                (logs, compute_transactions_root(&transactions, &NativeCrypto))
-            },
-        );
-        let (state_root, layer) = updated?;
-        let header = BlockHeader {
-            hash: Default::default(),
-            state_root,
-            transactions_root,
-            withdrawals_root: Some(compute_withdrawals_root(&withdrawals, &NativeCrypto)),
-            requests_hash: self.header.requests_hash.map(|_| compute_requests_hash(&requests)),
-            gas_used: self.gas_used,
-            receipts_root,
-            logs_bloom,
-            ..self.header
-        };
-        let contents = BlockBody { transactions, ommers: vec![], withdrawals: Some(withdrawals) };
-        let block = Block::new(header, contents);
-        let mut body = block.encode_to_vec();
-        state.write_witness(&mut body)?;
-        Ok(Sealed { block, receipts, layer, nonces, cost: self.cost, body: body.into() })
-    }
-}
-
-/// Runs a block that is complete already, and fails unless it is valid.
-pub fn rerun(store: &Store, parent: &BlockHeader, block: &Block) -> Result<Sealed> {
-    // ethrex demands a later second, but several of our blocks share one. The clone keeps its hash.
-    _ = parent.hash();
-    let earlier = BlockHeader { timestamp: parent.timestamp.saturating_sub(1), ..parent.clone() };
-    validate_block_pre_execution(block, &earlier, &store.config, ELASTICITY_MULTIPLIER)?;
-    ensure!(block.header.gas_limit < 1 << 63, "its gas limit is out of range");
-    let BlockBody { transactions, ommers, withdrawals } = &block.body;
-    let (Some(withdrawals), []) = (withdrawals, &ommers[..]) else { bail!("it is of an old fork") };
-    // Each remembers its sender.
-    transactions.par_iter().for_each(|tx| _ = tx.sender(&NativeCrypto));
-    let mut draft = Draft::new(store, parent, &block.header)?;
-    for tx in transactions {
-        draft.apply(tx, Cost::UNBOUNDED).map_err(|misfit| anyhow::anyhow!("{misfit}"))?;
-    }
-    let sealed = draft.seal(withdrawals.clone())?;
-    ensure!(sealed.block.hash() == block.hash(), "its results differ from its header");
-    Ok(sealed)
 }

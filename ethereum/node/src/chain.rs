@@ -7,6 +7,7 @@ mod mined;
 mod open;
 
 pub use first::First;
+pub use log::Epoch;
 pub use mined::Mined;
 pub use open::found;
 
@@ -14,10 +15,10 @@ use crate::block::{Sealed, cost::Cost, state::State};
 use crate::{pool::Pool, store::Store};
 use anyhow::Result;
 use bytes::Bytes;
-use ethrex_common::H256;
 use ethrex_common::types::{Block, BlockHeader};
+use ethrex_common::{Address, H256};
 use lattice_protocol::BlockId;
-use log::{Log, MARKS, Marks};
+use log::{EPOCH, Log, MARKS, Marks};
 use parking_lot::{Condvar, Mutex};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -60,6 +61,8 @@ pub struct Pending {
     pub mined: Arc<Mined>,
     pub body: Bytes,
     pub cost: Cost,
+    /// As in [`Sealed`].
+    nonces: Vec<(Address, u64)>,
     /// Its id on the relay, while the gateway is taken to have it.
     pub id: Option<BlockId>,
     /// How often it has failed after the gateway took it.
@@ -104,6 +107,16 @@ impl Chain {
         self.log.block(hash)
     }
 
+    /// The newest epoch whose proof this node has verified, if that was not its genesis's.
+    pub fn epoch(&self) -> Result<Option<Epoch>> {
+        self.log.get(EPOCH)
+    }
+
+    /// It is synced with the next final block.
+    pub fn set_epoch(&self, epoch: Epoch) -> Result<()> {
+        self.log.set(EPOCH, &epoch)
+    }
+
     /// Adds a block on top, unless the head has changed since it was built. It is on disk before
     /// anybody can post it: it could become final while this node is down.
     pub fn append(&self, sealed: Sealed) -> Result<()> {
@@ -121,7 +134,8 @@ impl Chain {
         let mut line = self.line.lock();
         if line.head().hash() == header.parent_hash {
             self.pool.lock().built(header.clone(), &mined.block.body.transactions, &nonces);
-            line.pending.push_back(Pending { header, mined, body, cost, id: None, failures: 0 });
+            let (id, failures) = (None, 0);
+            line.pending.push_back(Pending { header, mined, body, cost, nonces, id, failures });
             self.changed.notify_all();
         }
     }
@@ -189,7 +203,7 @@ impl Chain {
         (line.finalized, line.final_id) = (line.under(count).clone(), id);
         line.shown -= count;
         for pending in line.pending.drain(..count) {
-            self.pool.lock().finalized(&pending.mined.block.body.transactions);
+            self.pool.lock().finalized(&pending.nonces);
         }
         self.changed.notify_all();
     }

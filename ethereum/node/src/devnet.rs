@@ -1,5 +1,8 @@
 //! `lattice-evm devnet`: does with `lattice`'s commands what a chain's team would do.
 
+#[allow(dead_code, reason = "a resumed devnet takes new ports")]
+#[path = "../../../crates/devnet/src/machine/ports.rs"]
+mod ports;
 mod programs;
 
 use crate::{chain, genesis};
@@ -59,8 +62,13 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn start(args: &Args, programs: &mut Programs) -> Result<()> {
-    let taken = || format!("cannot listen on {}: choose another --listen", args.listen);
-    let rpc = TcpListener::bind(args.listen).with_context(taken)?.local_addr()?;
+    // The system would give any other port away while a program starts, or is started again.
+    let (ports, mut rpc) = (ports::Ports::reserve(2)?, args.listen);
+    if rpc.port() == 0 {
+        rpc.set_port(ports.numbers[1]);
+    }
+    let taken = || format!("cannot listen on {rpc}: choose another --listen");
+    TcpListener::bind(rpc).with_context(taken)?;
     lattice_files::make_folder(&args.dir)?;
     let dir = args.dir.canonicalize()?;
     let (lattice, at) = (text(&args.lattice)?, |name| text(&dir.join(name)));
@@ -73,7 +81,7 @@ async fn start(args: &Args, programs: &mut Programs) -> Result<()> {
     programs.start(&relay, &dir.join("relay.log"), "validators are finalizing").await?;
     register(&lattice, &dir, head).await?;
 
-    let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, ports.numbers[0]));
     let gateway = Program::new(&lattice, "gateway --no-token")
         .with("--genesis", &relay_genesis)
         .with("--chain", CHAIN)
@@ -90,7 +98,7 @@ async fn start(args: &Args, programs: &mut Programs) -> Result<()> {
         .with("--gateway", format!("http://{address}"))
         .with("--produce", format!("{:#x}", account(ACCOUNTS).0))
         .with("--listen", rpc);
-    let node_pid = programs.start(&node, &dir.join("node.log"), "serving http").await?;
+    let node_pid = programs.start(&node, &dir.join("node.log"), "it has caught up").await?;
 
     let accounts: Vec<_> = (0..ACCOUNTS).map(account).collect();
     let details = json!({

@@ -1,24 +1,26 @@
-//! A gateway's HTTP interface (`docs/api.md`). Nothing counts as final on the gateway's word.
+//! A gateway's HTTP interface (`docs/api.md`). [`crate::follow`] verifies what it says.
+
+mod path;
+
+pub use path::Path;
 
 use crate::wait;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use ethrex_common::H256;
-use lattice_protocol::{AnyProof, BlockId, ChainInfo, ChainName, Header, Proof, ValidatorSet};
-use reqwest::{RequestBuilder, StatusCode, Url};
+use lattice_protocol::{AnyProof, BlockId, ChainInfo, ChainName, Digest, Header, Proof};
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, de::DeserializeOwned};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How long the gateway holds a request for the next proof.
 const WAIT_MS: u64 = 20_000;
+/// Several times the largest bundle, or page of proofs.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 pub struct Gateway {
-    http: reqwest::Client,
-    url: String,
-    token: Option<String>,
+    path: Path,
     chain: ChainName,
-    validators: Arc<ValidatorSet>,
 }
 
 /// A gateway's error. Any other error says nothing about the request.
@@ -63,109 +65,111 @@ struct Page {
 }
 
 #[derive(Deserialize)]
-struct Archived {
-    header: Header,
-    proof: Option<Proof>,
+pub struct Archived {
+    pub header: Header,
+    pub proof: Option<Proof>,
+}
+
+/// A block for the gateway.
+pub struct Post {
+    pub parent: BlockId,
+    pub number: u64,
+    pub head: H256,
+    pub body: Bytes,
+    pub cpu_ms: Option<u64>,
+}
+
+async fn send(request: RequestBuilder) -> Result<Bytes> {
+    let (mut answer, mut body) = (request.send().await?, vec![]);
+    while let Some(chunk) = answer.chunk().await? {
+        ensure!(body.len() + chunk.len() <= MAX_ANSWER_BYTES, "the gateway's answer is too long");
+        body.extend_from_slice(&chunk);
+    }
+    let status = answer.status();
+    if status.is_success() {
+        return Ok(body.into());
+    }
+    Err(serde_json::from_slice::<Problem>(&body).map_or(anyhow!("HTTP {status}"), Into::into))
 }
 
 impl Gateway {
-    pub fn new(
-        url: &Url,
-        token: Option<String>,
-        chain: ChainName,
-        validators: Arc<ValidatorSet>,
-    ) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().tcp_nodelay(true);
-        let http = http.timeout(Duration::from_millis(2 * WAIT_MS)).build()?;
-        let url = format!("{}/v1", url.as_str().trim_end_matches('/'));
-        Ok(Self { http, url, token, chain, validators })
+    pub fn new(path: Path, chain: ChainName) -> Self {
+        Self { path, chain }
     }
 
-    fn send(&self, mut request: RequestBuilder) -> Result<Bytes> {
-        if let Some(token) = &self.token {
-            request = request.bearer_auth(token);
-        }
-        let (status, body): (StatusCode, _) = wait(async {
-            let answer = request.send().await?;
-            reqwest::Result::Ok((answer.status(), answer.bytes().await?))
-        })?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        Err(serde_json::from_slice::<Problem>(&body).map_or(anyhow!("HTTP {status}"), Into::into))
+    pub fn chain(&self) -> &ChainName {
+        &self.chain
     }
 
-    fn get<T: DeserializeOwned>(&self, path: std::fmt::Arguments<'_>) -> Result<T> {
-        Ok(serde_json::from_slice(&self.send(self.http.get(format!("{}/{path}", self.url)))?)?)
+    async fn fetch(&self, route: String) -> Result<Bytes> {
+        send(self.path.request(Method::GET, &route)?).await
+    }
+
+    fn get<T: DeserializeOwned>(&self, route: String) -> Result<T> {
+        Ok(serde_json::from_slice(&wait(self.fetch(route))?)?)
     }
 
     pub fn info(&self) -> Result<ChainInfo> {
-        self.get(format_args!("chains/{}", self.chain))
+        self.get(format!("chains/{}", self.chain))
     }
 
     pub fn status(&self, id: BlockId) -> Result<Status> {
-        self.get(format_args!("blocks/{id}"))
+        self.get(format!("blocks/{id}"))
     }
 
-    /// Safe to repeat. The first step adds the time, and runs the rules.
-    pub fn post(
-        &self,
-        parent: BlockId,
-        body: Bytes,
-        head: H256,
-        cpu_ms: Option<u64>,
-    ) -> Result<Status> {
-        let chain = format!("{}/chains/{}", self.url, self.chain);
-        let prepare = self.http.post(format!("{chain}/prepare?parent={parent}&current=false"));
-        let bundle = self.send(prepare.body(body))?;
-        let url = format!("{chain}/blocks?parent={parent}&head={head:x}&current=false");
-        let post = self.http.post(url).query(&[("cpu_ms", cpu_ms)]);
-        Ok(serde_json::from_slice(&self.send(post.body(bundle))?)?)
+    /// Safe to repeat. New rules that are only offered are passed over if they refuse the block.
+    pub fn post(&self, post: &Post) -> Result<Status> {
+        let refusal = match self.post_under(None, post) {
+            Err(error) if code_of(&error) == "invalid-block" => error,
+            other => return other,
+        };
+        let info = self.info()?;
+        let newest = info.rules_at(post.number).module;
+        for older in info.choices(post.number).filter(|it| it.module != newest) {
+            match self.post_under(Some(older.module), post) {
+                Err(error) if ["invalid-block", "wrong-rules"].contains(&code_of(&error)) => {}
+                other => return other,
+            }
+        }
+        Err(refusal)
+    }
+
+    /// The first step adds the time, and runs the rules.
+    fn post_under(&self, module: Option<Digest>, post: &Post) -> Result<Status> {
+        let Post { parent, head, cpu_ms, .. } = post;
+        let step = |name: &str| {
+            let route = format!("chains/{}/{name}?parent={parent}&current=false", self.chain);
+            let rules = [("rules", module.map(|it| it.to_string()))];
+            self.path.request(Method::POST, &route).map(|request| request.query(&rules))
+        };
+        let bundle = wait(send(step("prepare")?.body(post.body.clone())))?;
+        let block = step("blocks")?.query(&[("head", format!("{head:x}"))]);
+        let block = block.query(&[("cpu_ms", cpu_ms)]).body(bundle);
+        Ok(serde_json::from_slice(&wait(send(block))?)?)
     }
 
     /// A block's bundle without its envelope. The caller checks it against the head.
-    pub fn body(&self, id: BlockId) -> Result<Bytes> {
-        let bundle = self.send(self.http.get(format!("{}/blocks/{id}/bundle", self.url)))?;
-        Ok(lattice_mail::Opened::new(&bundle)?.body)
+    pub async fn body(&self, id: BlockId) -> Result<Bytes> {
+        Ok(lattice_mail::Opened::new(&self.fetch(format!("blocks/{id}/bundle")).await?)?.body)
     }
 
-    /// The header of a final block, once it has a proof.
-    pub fn proven(&self, number: u64) -> Result<Header> {
-        let url = format!(
-            "{}/chains/{}/final/{number}?quick=true&wait_ms={WAIT_MS}",
-            self.url, self.chain
-        );
-        self.verified(AnyProof::from_json(&self.send(self.http.get(url))?)?, number)
+    /// It waits a while for the block to become final.
+    pub fn proof(&self, number: u64, quick: bool) -> Result<AnyProof> {
+        let route = format!("chains/{}/final/{number}?quick={quick}&wait_ms={WAIT_MS}", self.chain);
+        Ok(AnyProof::from_json(&wait(self.fetch(route))?)?)
     }
 
-    /// The next final blocks from an archive, up to one that has a proof. That proves the others.
-    pub fn archived(&self, after: u64) -> Result<Vec<Header>> {
-        let mut headers: Vec<Header> = vec![];
-        loop {
-            let (chain, last) = (&self.chain, after + headers.len() as u64);
-            let page: Page = self.get(format_args!("chains/{chain}/history?after={last}"))?;
-            ensure!(!page.blocks.is_empty(), "the archive ends at block {last}");
-            for Archived { header, proof } in page.blocks {
-                let (number, is_proven) = (after + headers.len() as u64 + 1, proof.is_some());
-                let header = proof
-                    .map_or(Ok(header), |proof| self.verified(AnyProof::Ruled(proof), number))?;
-                let linked = headers.last().is_none_or(|parent| parent.id() == header.parent);
-                ensure!(linked, "the archive's block {number} does not follow its parent");
-                headers.push(header);
-                if is_proven {
-                    return Ok(headers);
-                }
-            }
+    /// Some blocks that follow each other, and the block `after` if its id is given.
+    pub fn history(&self, after: u64, mut id: Option<BlockId>) -> Result<Vec<Archived>> {
+        let page: Page = self.get(format!("chains/{}/history?after={after}", self.chain))?;
+        for (Archived { header, .. }, number) in page.blocks.iter().zip(after + 1..) {
+            let is_child = id.replace(header.id()).is_none_or(|parent| parent == header.parent);
+            ensure!(
+                is_child && header.number == number,
+                "block {number} does not follow its parent"
+            );
         }
-    }
-
-    fn verified(&self, proof: AnyProof, number: u64) -> Result<Header> {
-        let invalid =
-            || format!("the proof of block {number} is not valid under the given genesis");
-        proof.verify(&self.validators).with_context(invalid)?;
-        let asked = proof.header().chain == self.chain && proof.header().number == number;
-        ensure!(asked, "the proof of block {number} is that of another block");
-        Ok(proof.header().clone())
+        Ok(page.blocks)
     }
 }
 

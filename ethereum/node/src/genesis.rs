@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use ethrex_common::types::{Fork, Genesis};
 use ethrex_common::{Address, U256};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{io::Write, path::Path};
+use std::{collections::HashMap, io::Write, path::Path};
 
 /// Blocks seldom reach it, since their bytes and time are budgeted too.
 const GAS_LIMIT: u64 = 120_000_000;
@@ -84,10 +85,44 @@ pub fn config(chain_id: u64) -> Value {
     config
 }
 
+/// Those that ethrex reads as hex, with or without `0x`, where geth would read a decimal.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[expect(dead_code, reason = "reading them is the check")]
+struct Numbers {
+    difficulty: Option<Hex>,
+    gas_limit: Option<Hex>,
+    nonce: Option<Hex>,
+    base_fee_per_gas: Option<Hex>,
+    /// Of an account's members, only the nonce is such a number.
+    alloc: Option<HashMap<Address, Numbers>>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "Value")]
+struct Hex;
+
+impl TryFrom<Value> for Hex {
+    type Error = String;
+
+    fn try_from(number: Value) -> Result<Self, String> {
+        let is_clear = number.as_str().is_none_or(|it| it.starts_with("0x") || it.len() == 1);
+        is_clear.then_some(Self).ok_or_else(|| format!("write the number {number} in hex, with 0x"))
+    }
+}
+
 /// Refuses a genesis on which the rules would accept no block.
 pub fn read(path: &Path) -> Result<Genesis> {
     let read = || -> Result<Genesis> {
-        let genesis: Genesis = serde_json::from_str(&lattice_files::read_text(path)?)?;
+        let text = lattice_files::read_text(path)?;
+        let genesis: Genesis = serde_json::from_str(&text)?;
+        serde_json::from_str::<Numbers>(&text)?;
+        let limit = genesis.gas_limit;
+        ensure!((21_000..1 << 63).contains(&limit), "its gasLimit must be from 21,000 to 2^63 - 1");
+        let fee = genesis.base_fee_per_gas.unwrap_or_default();
+        ensure!(fee < 1 << 63, "its baseFeePerGas must be below 2^63");
+        let blobs = [genesis.excess_blob_gas, genesis.blob_gas_used].map(Option::unwrap_or_default);
+        ensure!(blobs == [0, 0], "its excessBlobGas and blobGasUsed must be zero");
         let (config, id) = (&genesis.config, genesis.config.chain_id);
         let osaka = [0, u64::MAX].iter().all(|&time| config.fork(time) == Fork::Osaka);
         ensure!(osaka, "its fork must be Osaka, from time 0 and for good");

@@ -2,22 +2,23 @@
 //! loses none.
 
 mod admit;
+mod journal;
+mod room;
 
 pub use admit::admit;
+pub use journal::Journal;
 
 use anyhow::{Result, ensure};
 use ethrex_common::types::{BlockHeader, Transaction, TxType};
 use ethrex_common::{Address, H256, U256};
 use ethrex_crypto::NativeCrypto;
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 /// ethrex knows later types, which are not Ethereum's.
 pub const LAST_TYPE: u8 = TxType::EIP7702 as u8;
-/// About 100,000 transfers.
-const MAX_BYTES: usize = 128 << 20;
 /// What the pool spends on a transaction beyond its encoding.
 const OVERHEAD_BYTES: usize = 1200;
 const MAX_NONCES_AHEAD: u64 = 4096;
@@ -31,14 +32,25 @@ pub struct Pooled {
     pub sender: Address,
     /// Among equal tips, the earlier goes first.
     pub order: u64,
+    /// Its place among all that have been in a block, also in one that was rolled back.
+    place: OnceLock<u64>,
     bytes: usize,
+}
+
+fn count() -> u64 {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    COUNT.fetch_add(1, Relaxed)
 }
 
 impl Pooled {
     fn new(tx: Transaction, sender: Address) -> Self {
-        static COUNT: AtomicU64 = AtomicU64::new(0);
         let (hash, bytes) = (tx.hash(&NativeCrypto), tx.encode_canonical_len() + OVERHEAD_BYTES);
-        Self { tx, hash, sender, order: COUNT.fetch_add(1, Relaxed), bytes }
+        Self { tx, hash, sender, order: count(), place: OnceLock::new(), bytes }
+    }
+
+    /// One that has never been in a block comes after all others.
+    pub fn place(&self) -> u64 {
+        self.place.get().copied().unwrap_or(u64::MAX)
     }
 
     /// None if it cannot pay the base fee.
@@ -72,17 +84,30 @@ pub struct Pool {
     senders: HashMap<Address, Queue>,
     by_hash: HashMap<H256, Arc<Pooled>>,
     bytes: usize,
-    /// The highest tip for which room has been sought since the head was built.
+    /// The highest tip for which too little room was found, since the head was built.
     swept_for: Option<U256>,
     banned: HashMap<Address, Instant>,
     /// The newest hashes, and how many have come in all.
     arrivals: (VecDeque<H256>, u64),
+    /// The newest file of the [`Journal`], once that is open.
+    journal: Option<Arc<std::fs::File>>,
+    is_torn: bool,
 }
 
 impl Pool {
     pub fn new(head: Arc<BlockHeader>) -> Self {
-        let (senders, by_hash, banned, arrivals) = Default::default();
-        Self { head, senders, by_hash, bytes: 0, swept_for: None, banned, arrivals }
+        let (senders, by_hash, banned, arrivals, journal, is_torn) = Default::default();
+        Self {
+            head,
+            senders,
+            by_hash,
+            bytes: 0,
+            swept_for: None,
+            banned,
+            arrivals,
+            journal,
+            is_torn,
+        }
     }
 
     pub fn get(&self, hash: H256) -> Option<Arc<Pooled>> {
@@ -124,7 +149,7 @@ impl Pool {
         ensure!(free, "no block could hold this sender's last transaction: wait a minute");
         if let Some(old) = self.senders.get(&new.sender).and_then(|it| it.by_nonce.get(&nonce)) {
             let raised = |fee: fn(&Transaction) -> U256| {
-                fee(&new.tx) > fee(&old.tx) && fee(&new.tx) * 10 >= fee(&old.tx) * 11
+                fee(&new.tx) > fee(&old.tx) && fee(&new.tx) >= fee(&old.tx) * 11 / 10
             };
             let both = raised(Transaction::gas_fee_cap) && raised(Transaction::gas_tip_cap);
             ensure!(both, "replacement transaction underpriced");
@@ -133,10 +158,15 @@ impl Pool {
     }
 
     fn add(&mut self, new: Arc<Pooled>, next: u64) -> Result<()> {
-        if self.bytes > MAX_BYTES {
-            self.make_room(new.tip(self.head.base_fee_per_gas).unwrap_or_default());
+        // Nothing could be read behind half a transaction.
+        ensure!(!self.is_torn, "cannot store the transaction");
+        ensure!(self.make_room(&new, next), "txpool is full");
+        if let Some(file) = &self.journal
+            && let Err(error) = journal::write(file, std::slice::from_ref(&new))
+        {
+            self.is_torn = true;
+            return Err(error);
         }
-        ensure!(self.bytes <= MAX_BYTES, "txpool is full");
         if self.arrivals.0.len() == MAX_ARRIVALS {
             self.arrivals.0.pop_front();
         }
@@ -155,28 +185,6 @@ impl Pool {
             self.by_hash.remove(&old.hash);
         }
         queue
-    }
-
-    /// What cannot run now pays nothing, so it all gives way. Then lower tips do, for a tenth.
-    fn make_room(&mut self, tip: U256) {
-        if self.swept_for.is_some_and(|swept| tip <= swept * 2) {
-            return;
-        }
-        self.swept_for = Some(tip);
-        let base_fee = self.head.base_fee_per_gas;
-        let (mut stuck, mut cheaper) = (vec![], vec![]);
-        for (&sender, queue) in &self.senders {
-            stuck.push((sender, queue.next + queue.ready(base_fee).count() as u64));
-            let tips = queue.ready(base_fee).map(|it| (it.tip(base_fee), sender, it.tx.nonce()));
-            cheaper.extend(tips.filter(|it| it.0 < Some(tip)));
-        }
-        stuck.into_iter().for_each(|(sender, from)| self.remove(sender, from..));
-        cheaper.sort_unstable_by_key(|&(tip, _, nonce)| (tip, u64::MAX - nonce));
-        for (_, sender, from) in cheaper {
-            if self.bytes > MAX_BYTES / 10 * 9 {
-                self.remove(sender, from..);
-            }
-        }
     }
 
     fn remove(&mut self, sender: Address, nonces: impl std::ops::RangeBounds<u64>) {
@@ -200,6 +208,16 @@ impl Pool {
         }
     }
 
+    /// Drops those that have failed on the head, and gives their hashes. One that ran before a rollback
+    /// may have paid for a later one, so that is kept for as long as the first waits.
+    pub fn drop_invalid(&mut self, failed: &[Arc<Pooled>]) -> Vec<H256> {
+        let hashes: HashSet<_> = failed.iter().map(|it| it.hash).collect();
+        let firsts = self.senders.values().filter_map(|queue| queue.waiting().next());
+        let oldest = firsts.filter(|it| !hashes.contains(&it.hash)).map(|it| it.place()).min();
+        let due = failed.iter().filter(|it| oldest.is_none_or(|oldest| it.place() <= oldest));
+        due.map(|it| it.hash).inspect(|hash| self.evict(*hash, false)).collect()
+    }
+
     pub fn built(
         &mut self,
         head: Arc<BlockHeader>,
@@ -208,9 +226,12 @@ impl Pool {
     ) {
         (self.head, self.swept_for) = (head, None);
         for tx in all {
-            if !self.by_hash.contains_key(&tx.hash(&NativeCrypto)) {
-                self.insert(Arc::new(Pooled::new(tx.clone(), sender_of(tx))));
-            }
+            let pooled = self.get(tx.hash(&NativeCrypto)).unwrap_or_else(|| {
+                let new = Arc::new(Pooled::new(tx.clone(), sender_of(tx)));
+                self.insert(new.clone());
+                new
+            });
+            pooled.place.get_or_init(count);
         }
         for (address, nonce) in nonces {
             if let Some(queue) = self.senders.get_mut(address) {
@@ -219,8 +240,9 @@ impl Pool {
         }
     }
 
-    pub fn finalized(&mut self, all: &[Transaction]) {
-        all.iter().for_each(|tx| self.remove(sender_of(tx), ..=tx.nonce()));
+    /// A nonce is used up by a transaction, or by a delegation that anybody has sent.
+    pub fn finalized(&mut self, nonces: &[(Address, u64)]) {
+        nonces.iter().for_each(|&(address, next)| self.remove(address, ..next));
     }
 
     pub fn rewind(

@@ -8,8 +8,8 @@ use crate::block::cost::Cost;
 use crate::chain::{Chain, MAX_PENDING};
 use crate::gateway::{Gateway, Patience};
 use anyhow::Result;
-use ethrex_common::Address;
 use ethrex_common::types::{BlockHeader, ELASTICITY_MULTIPLIER, calculate_base_fee_per_gas};
+use ethrex_common::{Address, H256};
 use inquiry::Inquiry;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -77,13 +77,13 @@ impl Producer {
     }
 
     pub fn build(&self) -> Result<()> {
-        let mut last = Instant::now();
+        let (mut last, mut last_parent) = (Instant::now(), None);
         loop {
-            let Some((parent, terms)) = self.due(last) else {
+            let Some((parent, terms)) = self.due(last, last_parent) else {
                 std::thread::sleep(LOOK_AGAIN);
                 continue;
             };
-            last = Instant::now();
+            (last, last_parent) = (Instant::now(), Some(parent.hash()));
             match self.fill(&parent, terms.budget) {
                 Ok(Some(sealed)) => {
                     let (number, bytes) = (sealed.block.header.number, sealed.body.len());
@@ -92,7 +92,7 @@ impl Producer {
                     self.chain.append(sealed)?;
                     tracing::debug!(number, transactions, bytes, ?run, all = ?last.elapsed(), "built");
                 }
-                Ok(None) => {}
+                Ok(None) => std::thread::sleep(LOOK_AGAIN),
                 // A rollback may have taken the parent's state away.
                 Err(_) if self.chain.line.lock().head().hash() != parent.hash() => {}
                 Err(error) => return Err(error),
@@ -101,7 +101,7 @@ impl Producer {
     }
 
     /// The next block's parent, if it is time to build on it.
-    fn due(&self, last: Instant) -> Option<(Arc<BlockHeader>, Terms)> {
+    fn due(&self, last: Instant, last_parent: Option<H256>) -> Option<(Arc<BlockHeader>, Terms)> {
         let terms = (*self.terms.lock())?;
         let (line, waited) = (self.chain.line.lock(), last.elapsed());
         let inquiring = self.inquiry.lock().is_open();
@@ -111,6 +111,8 @@ impl Producer {
         let wanted = || {
             inquiring || waited >= IDLE || self.chain.pool.lock().has_ready(next_base_fee(&head))
         };
-        (room && waited >= terms.interval && wanted()).then_some((head, terms))
+        // A block that was refused has not used the chain's interval.
+        let is_time = waited >= terms.interval || inquiring && last_parent == Some(head.hash());
+        (room && is_time && wanted()).then_some((head, terms))
     }
 }

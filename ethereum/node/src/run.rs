@@ -1,11 +1,12 @@
 //! `lattice-evm run`: starts a node's threads, and ends when one of them fails.
 
-use crate::{chain::Chain, follow, gateway::Gateway, producer::Producer, rpc};
+use crate::gateway::{self, Gateway};
+use crate::{chain::Chain, follow, pool::Journal, producer::Producer, rpc, standing::Standing};
 use anyhow::{Context, Result, anyhow};
 use ethrex_common::Address;
 use lattice_protocol::{ChainName, ValidatorSet};
 use std::sync::{Arc, mpsc};
-use std::{net::SocketAddr, panic::AssertUnwindSafe, path::PathBuf};
+use std::{net::SocketAddr, panic::AssertUnwindSafe, path::PathBuf, time::Instant};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -25,6 +26,11 @@ pub struct Args {
     /// Holds the gateway's token, unless it needs none
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Send the token to another machine by http://, although whoever is on the path can read it
+    // It spares the gateway a certificate. Turn it on only where the path is private or encrypted
+    // already. See `journal/decisions/network/tokens-in-plain-text.md`.
+    #[arg(long, env = "LATTICE_PLAIN_HTTP")]
+    plain_http: bool,
     /// Produce the chain's blocks, and pay their tips to this address. Without it, the node only follows
     #[arg(long, value_name = "ADDRESS")]
     produce: Option<Address>,
@@ -34,23 +40,19 @@ pub struct Args {
 }
 
 impl Args {
-    fn gateway(&self) -> Result<Gateway> {
-        let read = |path: &PathBuf| {
-            lattice_files::read_text(path)
-                .with_context(|| format!("cannot read {}", path.display()))
-        };
-        let validators =
-            ValidatorSet::from_json(read(&self.genesis)?.as_bytes()).with_context(|| {
-                format!("{} is no genesis of a relay network", self.genesis.display())
-            })?;
-        let token = self.token_file.as_ref().map(read).transpose()?;
-        let token = token.map(|text| text.trim().into());
-        Gateway::new(&self.gateway, token, self.chain.clone(), validators)
+    fn genesis(&self) -> Result<Arc<ValidatorSet>> {
+        let (name, json) = (self.genesis.display(), lattice_files::read_text(&self.genesis));
+        let json = json.with_context(|| format!("cannot read {name}"))?;
+        let genesis = ValidatorSet::from_json(json.as_bytes());
+        genesis.with_context(|| format!("{name} is no genesis of a relay network"))
     }
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (gateway, chain) = (Arc::new(args.gateway()?), Arc::new(Chain::open(&args.data)?));
+    let genesis = args.genesis()?;
+    let path = gateway::Path::new(args.gateway, args.token_file, args.plain_http)?;
+    let (gateway, chain) =
+        (Arc::new(Gateway::new(path, args.chain)), Arc::new(Chain::open(&args.data)?));
     let listener = crate::wait(tokio::net::TcpListener::bind(args.listen));
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
     let (tips, address) = (chain.tips(), listener.local_addr()?);
@@ -64,17 +66,23 @@ pub fn run(args: Args) -> Result<()> {
     let new = |to| Arc::new(Producer::new(chain.clone(), gateway.clone(), to));
     let producer = args.produce.map(new);
     if let Some(producer) = &producer {
+        let (journal, chain) = (Journal::open(&chain, &args.data), chain.clone());
+        let journal = journal.context("cannot keep the waiting transactions")?;
+        start("pool", &ended, move || journal.keep(&chain))?;
         let jobs = [Producer::watch_terms, Producer::build, Producer::post, Producer::watch_posts];
         for (job, name) in jobs.into_iter().zip(["terms", "build", "post", "watch"]) {
             let producer = producer.clone();
             start(name, &ended, move || job(&producer))?;
         }
     }
-    let node = Arc::new(rpc::Node::new(chain.clone(), producer));
+    let standing = Arc::new(Standing::since(Instant::now()));
+    let watched = (standing.clone(), chain.clone(), gateway.clone());
+    start("standing", &ended, move || watched.0.watch(&watched.1, &watched.2))?;
+    let node = Arc::new(rpc::Node::new(chain.clone(), producer, standing.clone()));
     start("rpc", &ended, move || crate::wait(rpc::serve(listener, node)))?;
     let writer = chain.clone();
     start("write", &ended, move || writer.keep_writing())?;
-    start("follow", &ended, move || follow::run(&chain, &gateway))?;
+    start("follow", &ended, move || follow::run(&chain, &gateway, &genesis, &standing))?;
     start("signals", &ended, || crate::wait(stop_signal()))?;
     end.recv()?
 }

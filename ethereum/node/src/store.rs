@@ -70,24 +70,66 @@ struct Shared {
     layers: Mutex<BTreeMap<(u64, H256), Layer>>,
 }
 
+/// What both databases have in common.
+pub fn options() -> Options {
+    let mut options = Options::default();
+    options.set_keep_log_file_num(4);
+    options.set_max_open_files(crate::files::for_each_database());
+    // Blocks and receipts are large enough to go into files of their own.
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(4096);
+    options
+}
+
+/// The names of a database's files that hold anything. Nothing may be founded where there are any.
+pub fn data_files(folder: &Path) -> Result<Vec<String>> {
+    let list = || -> std::io::Result<_> {
+        let mut names = vec![];
+        for entry in folder.read_dir()? {
+            let (entry, kinds) = (entry?, [".sst", ".blob", ".log"]);
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_data =
+                kinds.iter().any(|it| name.ends_with(it)) && entry.path().metadata()?.len() > 0;
+            names.extend(is_data.then_some(name));
+        }
+        Ok(names)
+    };
+    if folder.try_exists()? { list() } else { Ok(vec![]) }
+        .with_context(|| format!("cannot read {}", folder.display()))
+}
+
+/// No write-ahead log is synced, so a power cut can take the end of one and leave the next. RocksDB
+/// would not notice that gap. Without the later ones the state is only older.
+fn drop_later_logs(folder: &Path) -> Result<()> {
+    let mut logs = vec![];
+    for entry in folder.read_dir()? {
+        let path = entry?.path();
+        let stem = path.file_name().and_then(|it| it.to_str()?.strip_suffix(".log"));
+        logs.extend(
+            stem.and_then(|it| it.parse::<u64>().ok()).map(|number| (number, path.clone())),
+        );
+    }
+    logs.sort();
+    logs.iter().skip(1).try_for_each(|(_, path)| std::fs::remove_file(path))?;
+    Ok(lattice_files::sync(folder)?)
+}
+
 impl Store {
-    pub fn open(folder: &Path, config: ChainConfig) -> Result<Self> {
+    pub fn open(folder: &Path, config: ChainConfig, is_new: bool) -> Result<Self> {
         let mut tables = BlockBasedOptions::default();
         tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
         tables.set_bloom_filter(10.0, false);
-        let mut options = Options::default();
-        options.create_if_missing(true);
-        options.set_keep_log_file_num(4);
+        let mut options = options();
+        options.create_if_missing(is_new);
         options.set_block_based_table_factory(&tables);
         options.set_max_background_jobs(4);
-        // Hashes do not shrink. Receipts do, and are large enough to go into files of their own.
+        // Hashes do not shrink. Receipts do.
         options.set_compression_type(rocksdb::DBCompressionType::None);
-        options.set_enable_blob_files(true);
-        options.set_min_blob_size(4096);
         options.set_blob_compression_type(rocksdb::DBCompressionType::Lz4);
         // Most reads are of nodes that have not changed lately.
         options.set_memtable_whole_key_filtering(true);
         options.set_memtable_prefix_bloom_ratio(0.02);
+        drop_later_logs(folder)?;
         let disk = DB::open(&options, folder);
         let disk = disk.with_context(|| format!("cannot open {}", folder.display()))?;
         let (fresh, layers) = Default::default();
@@ -105,6 +147,10 @@ impl Store {
 
     fn get<T: RLPDecode>(&self, key: Key) -> Result<Option<T>> {
         Ok(self.shared.disk.get_pinned(key.bytes())?.map(|rlp| T::decode(&rlp)).transpose()?)
+    }
+
+    pub fn is_founded(&self) -> Result<bool> {
+        Ok(self.get::<u64>(Key::Base)?.is_some())
     }
 
     /// The block whose state is on disk. The next four find only it and its ancestors.
@@ -170,6 +216,8 @@ impl Store {
         for some in state.chunks(WRITES_IN_A_BATCH) {
             self.shared.disk.write_without_wal(batch_of(some))?;
         }
+        // The base comes last, since it says that all is there.
+        self.shared.disk.flush()?;
         self.hold(&genesis.block.header, vec![]);
         self.write(genesis)?;
         Ok(self.shared.disk.flush()?)

@@ -10,8 +10,10 @@ pub mod ethereum;
 #[cfg(target_arch = "wasm32")]
 mod guest;
 mod precompiles;
+pub mod run;
 mod signer;
-mod state;
+pub mod source;
+pub mod state;
 pub mod trie;
 mod witness;
 
@@ -37,6 +39,8 @@ pub fn validate(parent: &Head, body: &[u8]) -> Result<Head, Flaw> {
     require(header.timestamp.abs_diff(now_s) <= CLOCK_SLACK_S, "the timestamp is off the clock")?;
     // Ethereum demands a later second, but several of our blocks share one.
     require(header.timestamp >= body.parent.timestamp, "the timestamp is before the parent's")?;
+    // Contracts may take it for random, and a producer would choose it.
+    require(header.mix_hash.is_zero(), "prevrandao is not zero")?;
     require(contents.withdrawals.iter().flatten().count() == 0, "withdrawals would mint")?;
     require(!contents.transactions.iter().any(|tx| tx.is_eip4844()), "nobody keeps blobs")?;
     // The node's library could not read a higher one, and so could never follow that block.

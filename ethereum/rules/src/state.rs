@@ -1,6 +1,7 @@
 //! The state that the EVM sees: the parent's trie, and what this block has changed.
 
-use crate::{Flaw, trie, witness::Witness};
+use crate::source::{Item, Source, Trie};
+use crate::{Flaw, trie};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use alloy_consensus::Header;
 use alloy_primitives::map::{AddressMap, Entry as Slot, U256Map};
@@ -16,8 +17,8 @@ struct Entry {
     changed: bool,
 }
 
-pub struct State<'a> {
-    witness: &'a Witness<'a>,
+pub struct State<S> {
+    source: S,
     root: B256,
     accounts: AddressMap<Entry>,
     code: BTreeMap<B256, Bytecode>,
@@ -26,6 +27,9 @@ pub struct State<'a> {
     parent_number: u64,
     /// What the witness was found to lack. It voids the block, whatever the EVM makes of the error.
     lack: Option<Flaw>,
+    /// What has been read from the source since the last commit.
+    new_accounts: Vec<Address>,
+    new_code: Vec<B256>,
 }
 
 /// The witness lacks something, which [`State::lack`] names.
@@ -41,22 +45,24 @@ impl fmt::Display for Lack {
 impl core::error::Error for Lack {}
 impl revm::context::DBErrorMarker for Lack {}
 
-impl fmt::Debug for State<'_> {
+impl<S> fmt::Debug for State<S> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("State")
     }
 }
 
-impl<'a> State<'a> {
-    pub fn new(witness: &'a Witness<'a>, parent: &Header, parent_hash: B256) -> Self {
+impl<S: Source> State<S> {
+    pub(crate) fn new(source: S, parent: &Header, parent_hash: B256) -> Self {
         Self {
-            witness,
+            source,
             root: parent.state_root,
             accounts: AddressMap::default(),
             code: BTreeMap::new(),
             ancestors: vec![parent_hash],
             parent_number: parent.number,
             lack: None,
+            new_accounts: Vec::new(),
+            new_code: Vec::new(),
         }
     }
 
@@ -64,7 +70,15 @@ impl<'a> State<'a> {
         self.lack
     }
 
-    pub fn into_root(mut self) -> Result<B256, Flaw> {
+    /// Drops what has been read since the last commit.
+    pub(crate) fn forget(&mut self) {
+        self.new_accounts.drain(..).for_each(|address| _ = self.accounts.remove(&address));
+        self.new_code.drain(..).for_each(|hash| _ = self.code.remove(&hash));
+        self.ancestors.truncate(1);
+        self.lack = None;
+    }
+
+    pub(crate) fn into_root(mut self) -> Result<(B256, S), Flaw> {
         self.lack.map_or(Ok(()), Err)?;
         let mut changes = Vec::with_capacity(self.accounts.len());
         for mut entry in self.accounts.into_values().filter(|entry| entry.changed) {
@@ -73,11 +87,12 @@ impl<'a> State<'a> {
                     let value = (!value.is_zero()).then(|| alloy_rlp::encode(value));
                     (keccak256(B256::from(slot)), value)
                 });
-                *storage_root = trie::update(&mut self.witness, *storage_root, slots.collect())?;
+                let mut storage = Trie(&mut self.source, Some(entry.key));
+                *storage_root = trie::update(&mut storage, *storage_root, slots.collect())?;
             }
             changes.push((entry.key, entry.account.map(alloy_rlp::encode)));
         }
-        trie::update(&mut self.witness, self.root, changes)
+        Ok((trie::update(&mut Trie(&mut self.source, None), self.root, changes)?, self.source))
     }
 
     fn noting<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, Flaw>) -> Result<T, Lack> {
@@ -92,7 +107,8 @@ impl<'a> State<'a> {
             Slot::Occupied(known) => known.into_mut(),
             Slot::Vacant(room) => {
                 let key = keccak256(address);
-                let account = trie::get(&mut self.witness, self.root, key)?;
+                let account = trie::get(&mut Trie(&mut self.source, None), self.root, key)?;
+                self.new_accounts.push(address);
                 room.insert(Entry { key, account, written: U256Map::default(), changed: false })
             }
         })
@@ -101,7 +117,11 @@ impl<'a> State<'a> {
     fn apply(&mut self, address: Address, change: &Account) -> Result<(), Flaw> {
         let gone = change.is_selfdestructed() || change.is_empty();
         if let Some(code) = change.info.code.as_ref().filter(|code| !gone && !code.is_empty()) {
-            self.code.entry(change.info.code_hash).or_insert_with(|| code.clone());
+            // Any other was read from the source, or has been here before.
+            self.code.entry(change.info.code_hash).or_insert_with(|| {
+                self.source.set_code(change.info.code_hash, code.original_byte_slice());
+                code.clone()
+            });
         }
         let entry = self.entry(address)?;
         entry.changed = true;
@@ -120,7 +140,7 @@ impl<'a> State<'a> {
     }
 }
 
-impl revm::Database for State<'_> {
+impl<S: Source> revm::Database for State<S> {
     type Error = Lack;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Lack> {
@@ -141,11 +161,13 @@ impl revm::Database for State<'_> {
         if let Some(code) = self.code.get(&hash) {
             return Ok(code.clone());
         }
-        let bytes = Bytes::copy_from_slice(self.noting(|state| state.witness.code(hash))?);
+        let bytes = self.noting(|state| state.source.get(hash, Item::Code))?;
+        let bytes = Bytes::copy_from_slice(bytes.as_ref());
         // A genesis can hold code that only begins like a delegation.
         let code = Bytecode::new_raw_checked(bytes.clone())
             .unwrap_or_else(|_| Bytecode::new_legacy(bytes));
         self.code.insert(hash, code.clone());
+        self.new_code.push(hash);
         Ok(code)
     }
 
@@ -156,8 +178,8 @@ impl revm::Database for State<'_> {
                 return Ok(*value);
             }
             let root = entry.account.map_or(EMPTY_ROOT_HASH, |account| account.storage_root);
-            let key = keccak256(B256::from(slot));
-            Ok(trie::get(&mut state.witness, root, key)?.unwrap_or_default())
+            let (owner, key) = (Some(entry.key), keccak256(B256::from(slot)));
+            Ok(trie::get(&mut Trie(&mut state.source, owner), root, key)?.unwrap_or_default())
         })
     }
 
@@ -168,17 +190,20 @@ impl revm::Database for State<'_> {
             while let Some(&oldest) = state.ancestors.last()
                 && state.ancestors.len() <= back
             {
-                state.ancestors.push(state.witness.header(oldest)?.parent_hash);
+                let number = state.parent_number + 1 - state.ancestors.len() as u64;
+                state.ancestors.push(state.source.header(oldest, number)?.parent_hash);
             }
             Ok(state.ancestors[back])
         })
     }
 }
 
-impl revm::DatabaseCommit for State<'_> {
+impl<S: Source> revm::DatabaseCommit for State<S> {
     fn commit(&mut self, changes: AddressMap<Account>) {
         for (address, change) in changes.iter().filter(|(_, change)| change.is_touched()) {
             _ = self.noting(|state| state.apply(*address, change));
         }
+        self.new_accounts.clear();
+        self.new_code.clear();
     }
 }

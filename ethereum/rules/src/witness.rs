@@ -1,8 +1,7 @@
 //! What a block reads, by hash.
 
 use crate::Flaw;
-use crate::trie::{Nodes, Place};
-use alloy_consensus::Header;
+use crate::source::{Item, Source};
 use alloy_primitives::{B256, keccak256, map::FbHashMap};
 
 pub struct Witness<'a>(FbHashMap<32, &'a [u8]>);
@@ -20,22 +19,16 @@ impl<'a> Witness<'a> {
         }
         Ok(Self(known))
     }
-
-    pub fn code(&self, hash: B256) -> Result<&'a [u8], Flaw> {
-        self.0.get(&hash).copied().ok_or("the witness lacks a contract's code")
-    }
-
-    pub fn header(&self, hash: B256) -> Result<Header, Flaw> {
-        let rlp = self.0.get(&hash).ok_or("the witness lacks a header")?;
-        alloy_rlp::decode_exact(rlp).map_err(|_| "an ancestor is no header")
-    }
 }
 
-impl<'a> Nodes for &Witness<'a> {
-    type Node = &'a [u8];
-    type Error = Flaw;
+impl<'a> Source for &Witness<'a> {
+    type Bytes = &'a [u8];
 
-    fn get(&mut self, hash: B256, _: Place) -> Result<&'a [u8], Flaw> {
-        self.0.get(&hash).copied().ok_or("the witness lacks a trie node")
+    fn get(&mut self, hash: B256, item: Item) -> Result<&'a [u8], Flaw> {
+        self.0.get(&hash).copied().ok_or(match item {
+            Item::Node(..) => "the witness lacks a trie node",
+            Item::Code => "the witness lacks a contract's code",
+            Item::Header(_) => "the witness lacks a header",
+        })
     }
 }

@@ -1,16 +1,14 @@
-//! The state after one block, read with the rules' own trie. What has been read is the witness.
+//! The state after one block, read with the rules' own trie. What the rules have read is the witness.
 
-use crate::store::{Key, Layer, Store};
+use crate::store::{Key, Store};
 use alloy_primitives::B256;
 use bytes::Bytes;
-use ethrex_common::constants::{EMPTY_KECCAK_HASH, EMPTY_TRIE_HASH};
-use ethrex_common::types::{
-    AccountState, AccountUpdate, BlockHeader, ChainConfig, Code, CodeMetadata,
-};
+use ethrex_common::constants::EMPTY_KECCAK_HASH;
+use ethrex_common::types::{AccountState, BlockHeader, ChainConfig, Code, CodeMetadata};
 use ethrex_common::{Address, H256, U256, utils::keccak};
 use ethrex_levm::{db::Database, errors::DatabaseError};
-use ethrex_rlp::{decode::RLPDecode, encode::RLPEncode};
-use lattice_evm_rules::trie::{self, Change, Nodes, Place};
+use ethrex_rlp::decode::RLPDecode;
+use lattice_evm_rules::trie::{self, Nodes, Place};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::fmt::Display;
@@ -27,6 +25,8 @@ struct Reads {
     store: Store,
     number: u64,
     witness: FxHashMap<H256, Bytes>,
+    /// Its hashes, in the order of their reading.
+    order: Vec<H256>,
     bytes: usize,
     limit: Option<usize>,
     /// Each with its key.
@@ -39,6 +39,10 @@ fn fault(why: impl Display) -> DatabaseError {
     DatabaseError::Custom(why.to_string())
 }
 
+fn spelt_bytes(item: &[u8]) -> usize {
+    item.len() + 3
+}
+
 impl Reads {
     fn get(&mut self, hash: H256, key: Key) -> Result<Bytes> {
         if let Some(known) = self.witness.get(&hash) {
@@ -47,22 +51,22 @@ impl Reads {
         let pruned =
             || fault(format!("missing trie node: block {}'s state is pruned", self.number));
         let item = self.store.preimage(hash, key).map_err(fault)?.ok_or_else(pruned)?;
-        self.bytes += item.len() + 3;
+        self.bytes += spelt_bytes(&item);
         self.witness.insert(hash, item.clone());
+        self.order.push(hash);
         let fits = self.limit.is_none_or(|limit| self.bytes <= limit);
         fits.then_some(item).ok_or_else(|| fault("it reads too much of the state"))
     }
 
     fn trie(&mut self, owner: Option<H256>) -> Opened<'_> {
-        Opened { reads: self, owner, writes: vec![], path: None }
+        Opened { reads: self, owner, path: None }
     }
 }
 
-/// One trie, while it is read or updated.
+/// One trie, while it is read.
 struct Opened<'a> {
     reads: &'a mut Reads,
     owner: Option<H256>,
-    writes: Layer,
     path: Option<Vec<Bytes>>,
 }
 
@@ -75,23 +79,12 @@ impl Nodes for Opened<'_> {
         self.path.iter_mut().for_each(|path| path.push(node.clone()));
         Ok(node)
     }
-
-    fn set(&mut self, place: Place, node: Option<(B256, Vec<u8>)>) {
-        let node = node.map(|(hash, node)| (H256(hash.0), node.into()));
-        self.writes.push((Key::Node(self.owner, place).bytes(), node));
-    }
 }
 
 impl Opened<'_> {
     fn read<T: RLPDecode + Default>(&mut self, root: H256, key: H256) -> Result<T> {
         let found = trie::get::<_, Decoded<T>>(self, root.0.into(), key.0.into())?;
         Ok(found.map(|it| it.0).unwrap_or_default())
-    }
-
-    fn update(mut self, root: H256, changes: Vec<Change>, layer: &mut Layer) -> Result<H256> {
-        let root = trie::update(&mut self, root.0.into(), changes)?;
-        layer.append(&mut self.writes);
-        Ok(H256(root.0))
     }
 }
 
@@ -106,9 +99,9 @@ impl<T: RLPDecode> alloy_rlp::Decodable for Decoded<T> {
 
 impl State {
     pub fn after(store: &Store, header: &BlockHeader) -> Self {
-        let (witness, accounts) = Default::default();
+        let (witness, order, bytes, limit, accounts) = Default::default();
         let (store, number, ancestors) = (store.clone(), header.number, vec![header.hash()]);
-        let reads = Reads { store, number, witness, bytes: 0, limit: None, accounts, ancestors };
+        let reads = Reads { store, number, witness, order, bytes, limit, accounts, ancestors };
         Self { config: reads.store.config, root: header.state_root, reads: Mutex::new(reads) }
     }
 
@@ -138,34 +131,18 @@ impl State {
         Ok(trie.path.unwrap_or_default())
     }
 
-    /// The new root, and what the store must write for it.
-    pub fn update(&self, changes: Vec<AccountUpdate>) -> Result<(H256, Layer)> {
-        let (mut accounts, mut layer) = (vec![], vec![]);
-        for change in changes {
-            let (key, mut account) = self.keyed(change.address)?;
-            if change.removed_storage {
-                account.storage_root = *EMPTY_TRIE_HASH;
-            }
-            if let Some(info) = change.info {
-                (account.nonce, account.balance) = (info.nonce, info.balance);
-                account.code_hash = info.code_hash;
-            }
-            if let Some(code) = change.code {
-                let hash = account.code_hash;
-                layer.push((Key::Code(hash).bytes(), Some((hash, code.code_bytes()))));
-            }
-            if !change.removed {
-                let slots = change.added_storage.iter().map(|(slot, value)| {
-                    (keccak(slot).0.into(), (!value.is_zero()).then(|| value.encode_to_vec()))
-                });
-                let (reads, old) = (&mut *self.reads.lock(), account.storage_root);
-                account.storage_root =
-                    reads.trie(Some(key)).update(old, slots.collect(), &mut layer)?;
-            }
-            accounts.push((key.0.into(), (!change.removed).then(|| account.encode_to_vec())));
+    pub fn preimage(&self, hash: H256, key: Key) -> Result<Bytes> {
+        self.reads.lock().get(hash, key)
+    }
+
+    /// Takes the newest reads out of the witness, until it has so many bytes again.
+    pub fn forget(&self, bytes: usize) {
+        let reads = &mut *self.reads.lock();
+        while reads.bytes > bytes
+            && let Some(item) = reads.order.pop().and_then(|hash| reads.witness.remove(&hash))
+        {
+            reads.bytes -= spelt_bytes(&item);
         }
-        let root = self.reads.lock().trie(None).update(self.root, accounts, &mut layer)?;
-        Ok((root, layer))
     }
 
     pub fn bytes_read(&self) -> usize {

@@ -1,7 +1,7 @@
 //! A genesis as a block and its state. ethrex would take minutes over a million accounts.
 
 use super::Mined;
-use crate::store::{Key, Layer, Store};
+use crate::store::{Key, Layer, Store, data_files};
 use alloy_primitives::B256;
 use anyhow::Result;
 use ethrex_common::constants::EMPTY_TRIE_HASH;
@@ -67,10 +67,13 @@ impl First {
         Self { block, config: genesis.config, state }
     }
 
+    /// Unless the folder has a whole state already.
     pub fn write(mut self, folder: &Path) -> Result<Store> {
-        let store = Store::open(folder, self.config)?;
-        self.state.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        store.found(&Mined::new(self.block, vec![]), &self.state)?;
+        let store = Store::open(folder, self.config, data_files(folder)?.is_empty())?;
+        if !store.is_founded()? {
+            self.state.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
+            store.found(&Mined::new(self.block, vec![]), &self.state)?;
+        }
         Ok(store)
     }
 }

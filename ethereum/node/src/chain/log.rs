@@ -3,11 +3,12 @@
 //! The store syncs nothing, and has the newest states only in memory. All of it can be made
 //! again from this log and the genesis.
 
-use anyhow::{Context, Result};
+use crate::store;
+use anyhow::{Context, Result, ensure};
 use ethrex_common::H256;
 use ethrex_common::types::{Block, ChainConfig};
 use ethrex_rlp::{decode::RLPDecode, encode::RLPEncode};
-use lattice_protocol::BlockId;
+use lattice_protocol::{BlockId, Digest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::path::Path;
 
@@ -15,6 +16,8 @@ use std::path::Path;
 pub const FORMAT: u32 = 2;
 pub const ORIGIN: &str = "origin";
 pub const MARKS: &str = "marks";
+pub const EPOCH: &str = "epoch";
+const BUFFER_BYTES: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
@@ -34,19 +37,65 @@ pub struct Marks {
     pub tip: H256,
 }
 
+/// A set of the relay's validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: u32,
+    pub hash: Digest,
+}
+
 pub struct Log(rocksdb::DB);
 
+fn options() -> rocksdb::Options {
+    let mut options = store::options();
+    // A block is written once, and need not be moved again.
+    options.set_write_buffer_size(BUFFER_BYTES);
+    options
+}
+
 impl Log {
-    pub fn open(folder: &Path) -> Result<Self> {
-        let mut options = rocksdb::Options::default();
+    /// Only where there is none. One write has it all.
+    pub fn found(folder: &Path, origin: &Origin, first: &Block) -> Result<()> {
+        let mut options = options();
         options.create_if_missing(true);
-        options.set_keep_log_file_num(4);
-        // A block is written once, and need not be moved again.
-        options.set_enable_blob_files(true);
-        options.set_min_blob_size(4096);
-        options.set_write_buffer_size(16 << 20);
-        let opened = rocksdb::DB::open(&options, folder);
-        opened.map(Self).with_context(|| format!("cannot open {}", folder.display()))
+        let marks = Marks { final_number: 0, final_id: BlockId::ZERO, shown: 0, tip: origin.hash };
+        let mut batch = rocksdb::WriteBatch::default();
+        batch.put(origin.hash, first.encode_to_vec());
+        batch.put(MARKS, serde_json::to_vec(&marks)?);
+        batch.put(ORIGIN, serde_json::to_vec(origin)?);
+        let log = rocksdb::DB::open(&options, folder);
+        let log = Self(log.with_context(|| format!("cannot make {}", folder.display()))?);
+        log.0.write(batch)?;
+        log.sync()
+    }
+
+    /// RocksDB deletes each file that its manifest does not name. So a look that writes nothing comes first.
+    pub fn open(folder: &Path) -> Result<(Self, Origin)> {
+        let look = || Self(rocksdb::DB::open_for_read_only(&options(), folder, false)?).vet(folder);
+        let kept = || format!("cannot open {}, which is left as it is", folder.display());
+        let origin = look().with_context(kept)?;
+        let log = rocksdb::DB::open(&options(), folder);
+        Ok((Self(log.with_context(|| format!("cannot open {}", folder.display()))?), origin))
+    }
+
+    fn vet(&self, folder: &Path) -> Result<Origin> {
+        let origin: Origin = self.get(ORIGIN)?.context("it names no chain")?;
+        ensure!(origin.format == FORMAT, "it is of another release");
+        let marks: Marks = self.get(MARKS)?.context("it names no newest block")?;
+        let named = self.0.live_files()?;
+        let is_stray = |file: &String| {
+            file.ends_with(".sst") && !named.iter().any(|it| it.name.ends_with(file))
+        };
+        // A crash leaves such a table, but so does a manifest that was cut short. Then there is a gap
+        // just before the blocks of the write-ahead logs, which fill two buffers at most.
+        let (mut hash, mut unread) = (marks.tip, 4 * BUFFER_BYTES);
+        if store::data_files(folder)?.iter().any(is_stray) {
+            while hash != origin.hash && unread > 0 {
+                let block = self.block(hash)?.context("its manifest lacks some of its blocks")?;
+                (hash, unread) = (block.header.parent_hash, unread.saturating_sub(block.length()));
+            }
+        }
+        Ok(origin)
     }
 
     pub fn block(&self, hash: H256) -> Result<Option<Block>> {

@@ -1,52 +1,53 @@
 //! Founds a data directory, and resumes from one.
 
-use super::log::{FORMAT, Log, MARKS, Marks, ORIGIN, Origin};
+use super::log::{FORMAT, Log, MARKS, Marks, Origin};
 use super::{Chain, First, Line, Tips};
-use crate::{block, pool::Pool, store::Store};
+use crate::store::{Store, data_files};
+use crate::{block, pool::Pool};
 use anyhow::{Context, Result, ensure};
 use ethrex_common::H256;
 use ethrex_common::types::{BlockHeader, Genesis};
-use lattice_protocol::BlockId;
 use std::{path::Path, sync::Arc};
 
 /// Gives the chain's first head. It keeps what the directory has, so it can be repeated.
 pub fn found(data: &Path, genesis: Genesis) -> Result<H256> {
-    lattice_files::make_folder(data)?;
-    let (log, first) = (Log::open(&data.join("blocks"))?, First::new(genesis));
+    let (blocks, state, first) = (data.join("blocks"), data.join("state"), First::new(genesis));
     let origin = Origin { format: FORMAT, hash: first.block.hash(), config: first.config };
-    if let Some(Origin { hash, .. }) = log.get(ORIGIN)? {
-        ensure!(hash == origin.hash, "{} holds another chain", data.display());
-    } else {
-        let tip = origin.hash;
-        log.add(&first.block)?;
-        log.set(MARKS, &Marks { final_number: 0, final_id: BlockId::ZERO, shown: 0, tip })?;
-        log.set(ORIGIN, &origin)?;
-        log.sync()?;
+    if data_files(&blocks)?.is_empty() {
+        let (blocks, state) = (&blocks, &state);
+        ensure!(
+            data_files(state)?.is_empty(),
+            "{} has a state, but {} has no blocks. Put them back, or remove the state too",
+            state.display(),
+            blocks.display()
+        );
+        lattice_files::make_folder(blocks)?;
+        Log::found(blocks, &origin, &first.block)?;
     }
-    let (unfinished, state) = (data.join("state.part"), data.join("state"));
-    if !state.exists() {
-        if unfinished.exists() {
-            std::fs::remove_dir_all(&unfinished)?;
-        }
-        drop(first.write(&unfinished)?);
-        std::fs::rename(&unfinished, &state)?;
-        lattice_files::make_folder(data)?;
-    }
+    let (_locked, stored) = Log::open(&blocks)?;
+    ensure!(stored.hash == origin.hash, "{} holds another chain", data.display());
+    lattice_files::make_folder(&state)?;
+    first.write(&state).with_context(|| advice(data))?;
+    lattice_files::make_folder(data)?;
     Ok(origin.hash)
+}
+
+fn advice(data: &Path) -> String {
+    format!("empty {}, and run `lattice-evm init` again", data.join("state").display())
 }
 
 impl Chain {
     /// Runs again the blocks whose state was only in memory.
     pub fn open(data: &Path) -> Result<Self> {
-        let unfounded = || format!("{} has no state: run `lattice-evm init`", data.display());
-        ensure!(data.join("state").exists() && data.join("blocks").exists(), unfounded());
-        let log = Log::open(&data.join("blocks"))?;
-        let origin: Origin = log.get(ORIGIN)?.with_context(unfounded)?;
-        ensure!(origin.format == FORMAT, "{} is of another release", data.display());
-        let marks: Marks = log.get(MARKS)?.with_context(unfounded)?;
-        let advice =
-            || format!("remove {}, and run `lattice-evm init` again", data.join("state").display());
-        let store = Store::open(&data.join("state"), origin.config).with_context(advice)?;
+        let (blocks, state) = (data.join("blocks"), data.join("state"));
+        for folder in [&blocks, &state] {
+            let name = folder.display();
+            ensure!(!data_files(folder)?.is_empty(), "{name} has no data: run `lattice-evm init`");
+        }
+        let (log, origin) = Log::open(&blocks)?;
+        let marks: Marks = log.get(MARKS)?.context("the log names no newest block")?;
+        let advice = || advice(data);
+        let store = Store::open(&state, origin.config, false).with_context(advice)?;
         let base = Arc::new(store.base().with_context(advice)?);
         let missing = since(&base, &log, marks).with_context(advice)?;
         let tips = Tips { latest: base.clone(), finalized: base.number, recent: Arc::default() };
@@ -61,15 +62,21 @@ impl Chain {
             dropped: Default::default(),
         };
         for hash in missing.into_iter().rev() {
-            chain.replay(hash, marks).with_context(advice)?;
+            if !chain.replay(hash, marks).with_context(advice)? {
+                break;
+            }
         }
         Ok(chain)
     }
 
-    fn replay(&self, hash: H256, marks: Marks) -> Result<()> {
+    /// False for a block that the gateway never took, and that an earlier release has built wrongly.
+    fn replay(&self, hash: H256, marks: Marks) -> Result<bool> {
         let block = self.log.block(hash)?.context("a block has left the log")?;
         let (number, parent) = (block.header.number, self.line.lock().head());
         let sealed = block::rerun(&self.store, &parent, &block);
+        if sealed.is_err() && number > marks.shown {
+            return Ok(false);
+        }
         self.adopt(sealed.with_context(|| format!("block {number} fails"))?);
         let line = &mut *self.line.lock();
         if number <= marks.final_number {
@@ -78,7 +85,7 @@ impl Chain {
         } else if number <= marks.shown {
             self.show(line, line.pending.len());
         }
-        self.write_old()
+        self.write_old().map(|()| true)
     }
 }
 

@@ -3,22 +3,27 @@
 use super::{Producer, next_base_fee, now_s};
 use crate::block::{Draft, Misfit, Sealed, cost::Cost};
 use crate::pool::Pooled;
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use ethrex_common::constants::DEFAULT_OMMERS_HASH;
 use ethrex_common::{H256, types::BlockHeader};
 use std::collections::{BinaryHeap, VecDeque};
 use std::{cmp::Reverse, sync::Arc};
 
+/// Those that a block was tried with in vain.
+#[derive(Default)]
+struct Failures {
+    invalid: Vec<Arc<Pooled>>,
+    costly: Vec<H256>,
+}
+
 impl Producer {
     /// None if the block has failed here already, and its transactions are under inquiry.
-    pub(super) fn fill(&self, parent: &BlockHeader, budget: Cost) -> Result<Option<Sealed>> {
+    pub fn fill(&self, parent: &BlockHeader, budget: Cost) -> Result<Option<Sealed>> {
         let header = self.header_after(parent);
-        let trial = self.inquiry.lock().next_trial();
-        let queues = match trial {
-            Some(suspects) => vec![self.pooled(&suspects)],
-            None => self.chain.pool.lock().ready(header.base_fee_per_gas),
-        };
-        let draft = self.draft(parent, &header, budget, queues)?;
+        let mut draft = Draft::new(&self.chain.store, parent, &header)?;
+        let queues = self.admitted(header.base_fee_per_gas);
+        let failures = choose(&mut draft, queues, header.base_fee_per_gas, budget)?;
+        self.evict(parent, failures)?;
         let hashes = draft.transactions.iter().map(|tx| tx.hash(&ethrex_crypto::NativeCrypto));
         let hashes: Vec<_> = hashes.collect();
         match draft.seal(vec![]) {
@@ -26,15 +31,42 @@ impl Producer {
             Err(error) if hashes.is_empty() => Err(error),
             Err(error) => {
                 tracing::warn!(number = header.number, "cannot seal a block: {error:#}");
-                self.inquiry.lock().refused(hashes);
+                self.inquiry.lock().refused(header.number, hashes);
                 Ok(None)
             }
         }
     }
 
-    fn pooled(&self, hashes: &[H256]) -> VecDeque<Arc<Pooled>> {
-        let pool = self.chain.pool.lock();
-        hashes.iter().filter_map(|hash| pool.get(*hash)).collect()
+    /// Each sender's transactions that the next block may have.
+    fn admitted(&self, base_fee: Option<u64>) -> Vec<VecDeque<Arc<Pooled>>> {
+        let finalized = self.chain.tips().finalized;
+        let (mut inquiry, mut pool) = (self.inquiry.lock(), self.chain.pool.lock());
+        for hash in inquiry.convict(finalized, |hash| pool.get(hash).is_some()) {
+            tracing::warn!(?hash, "dropping a transaction that the relay refuses");
+            pool.evict(hash, true);
+        }
+        let (admitted, mut queues) = (inquiry.next(), pool.ready(base_fee));
+        drop((inquiry, pool));
+        for queue in &mut queues {
+            queue.truncate(queue.iter().take_while(|it| admitted.has(&it.hash)).count());
+        }
+        queues
+    }
+
+    /// Only if they have failed on what is still the head.
+    fn evict(&self, parent: &BlockHeader, Failures { invalid, costly }: Failures) -> Result<()> {
+        let mut pool = self.chain.pool.lock();
+        ensure!(pool.head.hash() == parent.hash(), "the head has changed");
+        for hash in costly {
+            tracing::info!(?hash, "dropping a transaction: {}", Misfit::TooCostly);
+            pool.evict(hash, true);
+        }
+        if !invalid.is_empty() {
+            for hash in pool.drop_invalid(&invalid) {
+                tracing::info!(?hash, "dropping a transaction that is no longer valid");
+            }
+        }
+        Ok(())
     }
 
     fn header_after(&self, parent: &BlockHeader) -> BlockHeader {
@@ -50,70 +82,52 @@ impl Producer {
             blob_gas_used: Some(0),
             excess_blob_gas: Some(0),
             parent_beacon_block_root: Some(H256::zero()),
+            withdrawals_root: Some(H256::zero()),
             requests_hash: Some(H256::zero()),
             ..BlockHeader::default()
         }
     }
+}
 
-    fn draft(
-        &self,
-        parent: &BlockHeader,
-        header: &BlockHeader,
-        budget: Cost,
-        mut queues: Vec<VecDeque<Arc<Pooled>>>,
-    ) -> Result<Draft> {
-        let rank = |queue: &VecDeque<Arc<Pooled>>, at: usize| {
-            queue.front().map(|it| (it.tip(header.base_fee_per_gas), Reverse(it.order), at))
-        };
-        let mut best: BinaryHeap<_> =
-            queues.iter().zip(0..).filter_map(|(q, at)| rank(q, at)).collect();
-        let mut draft = Draft::new(&self.chain.store, parent, header)?;
-        let (share, mut spoilt) = (budget.share(), 0);
-        while let Some((_, _, at)) = best.pop() {
-            let Some(pooled) = queues[at].pop_front() else { continue };
-            let worst = Cost::worst(&pooled.tx);
-            // Running the block again takes time that nobody pays for. So after once, it takes only
-            // what cannot be too costly.
-            let risky = spoilt > 0 && !worst.within(share);
-            let fits = draft.cost.plus(worst.capped(share)).within(budget);
-            if risky || !fits || !draft.has_gas_for(&pooled.tx) {
-                continue;
-            }
-            let Err(misfit) = draft.apply(&pooled.tx, share) else {
-                best.extend(rank(&queues[at], at));
-                continue;
-            };
-            let harmless = matches!(misfit, Misfit::Invalid(_));
-            if !self.evict(parent, &pooled, &misfit, !harmless) {
-                return Err(anyhow!("the head has changed"));
-            }
-            if !harmless {
-                spoilt += 1;
-                draft = self.redo(parent, header, draft)?;
-                if spoilt > 1 {
-                    break;
-                }
-            }
+/// Those that were rolled back go first, in the order that they had. Then the best tips do.
+///
+/// One that is too costly takes time that nobody pays for, and its tip is no bid. So after the first,
+/// those that might be go by their arrival, which no later one can overtake. The second is the last.
+fn choose(
+    draft: &mut Draft,
+    mut queues: Vec<VecDeque<Arc<Pooled>>>,
+    base_fee: Option<u64>,
+    budget: Cost,
+) -> Result<Failures> {
+    let (share, mut failures) = (budget.share(), Failures::default());
+    let is_risky = |pooled: &Pooled| !Cost::worst(&pooled.tx).within(share);
+    let rank = |queue: &VecDeque<Arc<Pooled>>, at: usize, is_wary: bool| {
+        let first = queue.front()?;
+        let tip = first.tip(base_fee).filter(|_| !(is_wary && is_risky(first)));
+        Some((Reverse(first.place()), tip, Reverse(first.order), at))
+    };
+    let mut best: BinaryHeap<_> =
+        queues.iter().zip(0..).filter_map(|(queue, at)| rank(queue, at, false)).collect();
+    while let Some((.., at)) = best.pop() {
+        let Some(pooled) = queues[at].pop_front() else { continue };
+        let fits = draft.cost.plus(Cost::worst(&pooled.tx).capped(share)).within(budget);
+        let is_barred = failures.costly.len() > 1 && is_risky(&pooled);
+        if is_barred || !fits || !draft.has_gas_for(&pooled.tx) {
+            continue;
         }
-        Ok(draft)
-    }
-
-    /// Only if the transaction has failed on what is still the head.
-    fn evict(&self, parent: &BlockHeader, pooled: &Pooled, why: &Misfit, ban: bool) -> bool {
-        let mut pool = self.chain.pool.lock();
-        let current = pool.head.hash() == parent.hash();
-        if current {
-            tracing::info!(hash = ?pooled.hash, "dropping a transaction: {why}");
-            pool.evict(pooled.hash, ban);
+        match draft.apply(&pooled.tx, share) {
+            Ok(()) => best.extend(rank(&queues[at], at, !failures.costly.is_empty())),
+            Err(Misfit::Invalid(why)) => {
+                tracing::debug!(hash = ?pooled.hash, "a transaction fails: {why}");
+                failures.invalid.push(pooled);
+            }
+            Err(Misfit::TooCostly) => {
+                failures.costly.push(pooled.hash);
+                best =
+                    best.into_iter().filter_map(|(.., at)| rank(&queues[at], at, true)).collect();
+            }
+            Err(Misfit::Fault(fault)) => return Err(fault),
         }
-        current
     }
-
-    fn redo(&self, parent: &BlockHeader, header: &BlockHeader, spoilt: Draft) -> Result<Draft> {
-        let mut draft = Draft::new(&self.chain.store, parent, header)?;
-        for tx in &spoilt.transactions {
-            draft.apply(tx, Cost::UNBOUNDED).map_err(|misfit| anyhow!("{misfit}"))?;
-        }
-        Ok(draft)
-    }
+    Ok(failures)
 }

@@ -1,89 +1,99 @@
-//! Finds the transaction for which the relay has refused a block, by halving.
+//! Finds the transactions for which the relay has refused a block, by halving.
 //!
-//! The budget should keep out whatever would fail. This is for what it misses, such as a difference
-//! between the node's EVM and that of the rules. Otherwise that transaction would stop the chain.
+//! The budget should keep out whatever would fail. This is for what it misses, which would otherwise
+//! stop the chain. Every other block is for those under no suspicion, so they do not wait for it.
 
 use ethrex_common::H256;
+use std::collections::{HashSet, VecDeque};
 
 #[derive(Default)]
-pub enum Inquiry {
+pub struct Inquiry {
+    /// Still to be tried, each in its block's order.
+    groups: VecDeque<Vec<H256>>,
+    /// Each has failed alone, in a block of this number. That counts once the next try there is final.
+    accused: Vec<(H256, u64)>,
+    /// It has counted once against these. The second time convicts.
+    warned: HashSet<H256>,
+    turn: Turn,
+}
+
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Turn {
     #[default]
-    Closed,
-    /// In their block's order, so that any first few can run.
-    Suspects(Vec<H256>),
-    /// It has failed alone. It is to blame only if an empty block passes.
-    Accused(H256),
+    Suspects,
+    Others,
+    /// An empty block shows whether the transactions matter at all.
+    Nobody,
+}
+
+/// What the next block may hold.
+pub enum Admitted {
+    Only(HashSet<H256>),
+    AllBut(HashSet<H256>),
+}
+
+impl Admitted {
+    pub fn has(&self, hash: &H256) -> bool {
+        match self {
+            Self::Only(these) => these.contains(hash),
+            Self::AllBut(these) => !these.contains(hash),
+        }
+    }
 }
 
 impl Inquiry {
     pub fn is_open(&self) -> bool {
-        !matches!(self, Self::Closed)
+        !self.groups.is_empty() || !self.accused.is_empty() || self.turn != Turn::Suspects
     }
 
-    /// All that the next block may hold, unless it is free.
-    pub fn next_trial(&mut self) -> Option<Vec<H256>> {
-        match self {
-            Self::Closed => None,
-            Self::Accused(_) => Some(vec![]),
-            Self::Suspects(all) => Some(all.drain(..all.len().div_ceil(2)).collect()),
+    pub fn next(&mut self) -> Admitted {
+        match std::mem::take(&mut self.turn) {
+            Turn::Nobody => Admitted::Only(HashSet::new()),
+            Turn::Suspects if let Some(group) = self.groups.pop_front() => {
+                self.turn = Turn::Others;
+                Admitted::Only(group.into_iter().collect())
+            }
+            _ => {
+                let accused = self.accused.iter().map(|it| &it.0);
+                Admitted::AllBut(self.groups.iter().flatten().chain(accused).copied().collect())
+            }
         }
     }
 
-    pub fn refused(&mut self, transactions: Vec<H256>) {
+    pub fn refused(&mut self, number: u64, mut transactions: Vec<H256>) {
+        // The block in their place has failed too, so their own failure shows nothing.
+        let excused = self.accused.extract_if(.., |(_, at)| *at >= number);
+        self.groups.extend(excused.map(|(hash, _)| vec![hash]));
+        let was_trial = self.turn == Turn::Others;
         match transactions[..] {
-            [] => {}
-            [only] => *self = Self::Accused(only),
-            _ => *self = Self::Suspects(transactions),
+            [] => return *self = Self::default(),
+            [only] => self.accused.push((only, number)),
+            _ => {
+                // The first half may be needed for the second to run.
+                let at = if was_trial { 0 } else { self.groups.len() };
+                self.groups.insert(at, transactions.split_off(transactions.len() / 2));
+                self.groups.insert(at, transactions);
+            }
+        }
+        if !was_trial {
+            self.turn = Turn::Nobody;
         }
     }
 
-    /// Gives the culprit, if this has shown it.
-    pub fn accepted(&mut self, was_empty: bool) -> Option<H256> {
-        let culprit = match self {
-            Self::Accused(accused) if was_empty => Some(*accused),
-            Self::Suspects(rest) if rest.is_empty() => None,
-            _ => return None,
-        };
-        *self = Self::Closed;
-        culprit
+    /// The culprits that the blocks up to this final one have shown.
+    pub fn convict(&mut self, finalized: u64, is_pooled: impl Fn(H256) -> bool) -> Vec<H256> {
+        self.warned.retain(|hash| is_pooled(*hash));
+        let mut culprits = vec![];
+        for (hash, _) in self.accused.extract_if(.., |(_, number)| *number <= finalized) {
+            if self.warned.insert(hash) {
+                self.groups.push_back(vec![hash]);
+            } else {
+                culprits.push(hash);
+            }
+        }
+        culprits
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The culprit and the number of blocks, after a block of 1,000 has been refused.
-    fn inquire(passes: impl Fn(&[H256]) -> bool) -> (Option<H256>, usize) {
-        let mut inquiry = Inquiry::Suspects((0..1000).map(H256::from_low_u64_be).collect());
-        for blocks in 0..100 {
-            let Some(trial) = inquiry.next_trial() else { return (None, blocks) };
-            if !passes(&trial) {
-                inquiry.refused(trial);
-            } else if let Some(culprit) = inquiry.accepted(trial.is_empty()) {
-                return (Some(culprit), blocks + 1);
-            }
-        }
-        (None, 100)
-    }
-
-    #[test]
-    fn any_culprit_is_found_in_a_few_blocks() {
-        for culprit in (0..1000).map(H256::from_low_u64_be) {
-            let (found, blocks) = inquire(|trial| !trial.contains(&culprit));
-            assert_eq!(found, Some(culprit));
-            assert!(blocks <= 12, "{blocks}");
-        }
-    }
-
-    #[test]
-    fn nobody_is_blamed_for_a_block_that_was_only_too_large() {
-        let (found, blocks) = inquire(|trial| trial.len() < 600);
-        assert!(found.is_none() && blocks < 100);
-    }
-
-    #[test]
-    fn nobody_is_blamed_while_every_block_fails() {
-        assert_eq!(inquire(|_| false), (None, 100));
-    }
-}
+mod tests;

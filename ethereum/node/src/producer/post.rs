@@ -5,7 +5,7 @@
 
 use super::{Producer, now_s};
 use crate::chain::Line;
-use crate::gateway::{Patience, Problem, code_of};
+use crate::gateway::{Patience, Post, Problem, code_of};
 use anyhow::Result;
 use ethrex_common::H256;
 use ethrex_crypto::NativeCrypto;
@@ -41,7 +41,7 @@ impl Producer {
             let cpu_ms = terms.map(|terms| block.cost.declared_ms(terms.budget));
             drop(line);
             let start = Instant::now();
-            let answer = self.gateway.post(parent, body, hash, cpu_ms);
+            let answer = self.gateway.post(&Post { parent, number, head: hash, body, cpu_ms });
             tracing::debug!(number, took = ?start.elapsed(), "posted");
             if let Some(error) = self.heed(hash, parent, answer)? {
                 patience.bear(&format!("post block {number}"), &error);
@@ -63,14 +63,7 @@ impl Producer {
             Ok(status) if let Some(why) = status.failure() => {
                 return self.failed(line, position, &why).map(|()| None);
             }
-            Ok(status) => {
-                let was_empty = line.pending[position].mined.block.body.transactions.is_empty();
-                if let Some(culprit) = self.inquiry.lock().accepted(was_empty) {
-                    tracing::warn!(hash = ?culprit, "dropping a transaction that the relay refuses");
-                    self.chain.pool.lock().evict(culprit, true);
-                }
-                return self.chain.accept(line, position, status.id).map(|()| None);
-            }
+            Ok(status) => return self.chain.accept(line, position, status.id).map(|()| None),
             Err(error) => error,
         };
         let too_large = error.downcast_ref().is_some_and(|it: &Problem| it.status == 413);
@@ -126,7 +119,7 @@ impl Producer {
         // One that has waited out an outage is off the clock, which is no transaction's fault.
         if now_s().saturating_sub(block.header.timestamp) < CLOCK_SLACK_S * 2 / 3 {
             let hashes = block.body.transactions.iter().map(|tx| tx.hash(&NativeCrypto));
-            self.inquiry.lock().refused(hashes.collect());
+            self.inquiry.lock().refused(block.header.number, hashes.collect());
         }
         self.chain.roll_back(line, position)
     }

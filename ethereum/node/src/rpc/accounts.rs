@@ -28,6 +28,7 @@ impl View<'_> {
         if params.block(1)? != Named::Pending {
             return Ok(quantity(self.state(params, 1)?.account(address)?.nonce));
         }
+        self.demand_current()?;
         let pool = self.chain.pool.lock();
         let (queued, head) = (pool.next_nonce(address), pool.head.clone());
         drop(pool);

@@ -124,7 +124,7 @@ impl View<'_> {
             Some((mined, at)) => {
                 Some((mined.block.body.transactions[at].clone(), Some((mined, at))))
             }
-            None => pooled.map(|pooled| (pooled.tx.clone(), None)),
+            None => self.demand_current().map(|()| pooled.map(|it| (it.tx.clone(), None)))?,
         })
     }
 

@@ -100,8 +100,9 @@ impl View<'_> {
     }
 
     pub(super) fn trace_transaction(&self, params: &Params) -> Result {
-        let (mined, at) =
-            self.place(params.hash(0)?)?.ok_or(Error::refused("transaction not found"))?;
+        let Some((mined, at)) = self.place(params.hash(0)?)? else {
+            return self.demand_current().and(Err(Error::refused("transaction not found")));
+        };
         Ok(self.traces(&mined, at..at + 1, &Tracing::of(params)?)?.remove(0))
     }
 

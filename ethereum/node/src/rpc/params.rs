@@ -101,7 +101,11 @@ impl View<'_> {
                     .filter(|it| self.tips.in_memory(*it).is_none()),
             },
         };
-        Ok(number.filter(|number| *number <= self.tips.latest.number))
+        let number = number.filter(|number| *number <= self.tips.latest.number);
+        if number.is_none() || !matches!(named, Named::Number(_) | Named::Hash(_)) {
+            self.demand_current()?;
+        }
+        Ok(number)
     }
 
     pub(super) fn header(&self, named: Named) -> Result<BlockHeader> {

@@ -1,10 +1,10 @@
 //! JSON-RPC 2.0 over HTTP, with WebSocket on the same port.
 
-use super::{Error, Node, Result, params::Params, socket};
+use super::{Error, Node, Result, doors::Doors, params::Params, socket};
 use axum::extract::{DefaultBodyLimit, State, WebSocketUpgrade, rejection::BytesRejection};
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use axum::{Router, routing::post, serve::ListenerExt};
+use axum::{Router, routing::post};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use std::{panic::AssertUnwindSafe, sync::Arc};
@@ -23,8 +23,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>) -> anyhow::Result<()>
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         // The node holds no key, so any page may ask it.
         .layer(tower_http::cors::CorsLayer::permissive());
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-    Ok(axum::serve(listener, routes.with_state(node)).await?)
+    Ok(axum::serve(Doors::new(listener), routes.with_state(node)).await?)
 }
 
 async fn over_http(
@@ -32,7 +31,9 @@ async fn over_http(
     body: std::result::Result<Bytes, BytesRejection>,
 ) -> Response {
     let (status, text) = match body {
-        Ok(body) if is_one_send(&body) => (StatusCode::OK, node.respond(&body).unwrap_or_default()),
+        Ok(body) if is_one_send(&body) && node.standing.was_ever_current() => {
+            (StatusCode::OK, node.respond(&body).unwrap_or_default())
+        }
         Ok(body) => (StatusCode::OK, work(move || node.respond(&body)).await.unwrap_or_default()),
         Err(refusal) => {
             let error = Error::new(Error::INVALID_REQUEST, refusal.body_text());

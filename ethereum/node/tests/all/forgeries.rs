@@ -1,10 +1,10 @@
 //! What the rules demand beyond Ethereum's, against a producer that cheats.
 
 use ethrex_common::constants::DEFAULT_OMMERS_HASH;
-use ethrex_common::types::{AccountInfo, AccountUpdate, BlockHeader, Withdrawal};
-use ethrex_common::{Address, H256, U256};
+use ethrex_common::types::{BlockHeader, Withdrawal};
+use ethrex_common::{Address, H256};
 use ethrex_rlp::encode::RLPEncode;
-use lattice_evm::block::{Draft, state::State};
+use lattice_evm::block::Draft;
 use lattice_evm::{genesis, producer::next_base_fee};
 use lattice_evm_rules::{CLOCK_SLACK_S, validate};
 use lattice_rules_sdk::mail;
@@ -78,25 +78,29 @@ fn a_withdrawal_cannot_mint() {
 #[test]
 fn a_balance_cannot_be_forged() {
     let producer = Producer::new();
-    let draft = Draft::new(&producer.store, &producer.parent, &producer.header).unwrap();
-    let state = draft.state();
-    let mut block = draft.seal(vec![]).unwrap().block;
-    let forged = |balance: U256| {
-        // An empty block writes only its parent's hash.
-        let mut history = AccountUpdate::new(genesis::HISTORY_ADDRESS.parse().unwrap());
-        history
-            .added_storage
-            .insert(H256::zero(), U256::from_big_endian(&producer.parent.hash().0));
-        let info = Some(AccountInfo { balance, ..AccountInfo::default() });
-        state.update(vec![history, AccountUpdate { info, ..AccountUpdate::new(THIEF) }]).unwrap()
+    let honest = |mints: Vec<Withdrawal>| {
+        let draft = Draft::new(&producer.store, &producer.parent, &producer.header).unwrap();
+        (draft.state(), draft.seal(mints).unwrap().block)
     };
-    let own = State::after(&producer.store, &producer.parent).account(THIEF).unwrap().balance;
-    for (balance, verdict) in [(own, Ok(())), (own + 1, Err("the state root is wrong"))] {
-        block.header.state_root = forged(balance).0;
+    let mut block = honest(vec![]).1;
+    // A withdrawal gives the root, and the witness, of a state in which only that balance differs.
+    for (amount, verdict) in [(0, Ok(())), (1, Err("the state root is wrong"))] {
+        let (state, forged) =
+            honest(vec![Withdrawal { index: 0, validator_index: 0, address: THIEF, amount }]);
+        block.header.state_root = forged.header.state_root;
         let mut body = block.encode_to_vec();
         state.write_witness(&mut body).unwrap();
         assert_eq!(producer.verdict(&body), verdict);
     }
+}
+
+/// Bug 4065.
+#[test]
+fn prevrandao_cannot_be_chosen() {
+    assert_eq!(
+        verdict_with(|it| it.prev_randao = H256::repeat_byte(1)),
+        Err("prevrandao is not zero")
+    );
 }
 
 /// Whatever a changed byte does, it gives no block on a state that the head does not name.

@@ -1,7 +1,13 @@
 //! One program, since each links the whole node.
 
+mod bench;
+mod blocks;
+mod disks;
 mod forgeries;
+mod gateways;
+mod pooling;
 mod recorded_calls;
+mod syncing;
 mod vectors;
 
 use ethrex_common::types::{BlockHeader, Genesis};

@@ -5,9 +5,9 @@
 use ethrex_common::types::Block;
 use ethrex_rlp::decode::RLPDecode;
 use lattice_evm::chain::{self, Chain};
-use lattice_evm::{block, pool, rpc};
+use lattice_evm::{block, pool, rpc, standing::Standing};
 use serde_json::Value;
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Instant};
 
 fn import(folder: &Path, data: &Path) -> Chain {
     let genesis = std::fs::read(folder.join("genesis.json")).unwrap();
@@ -67,12 +67,14 @@ fn the_node_answers_as_geth_did() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
     let chain = Arc::new(import(&folder, data.path()));
-    let node = rpc::Node::new(chain.clone(), None);
+    let standing = Arc::new(Standing::since(Instant::now()));
+    let node = rpc::Node::new(chain.clone(), None, standing.clone());
     let mut scripts = crate::vectors::files(&folder);
     scripts.retain(|path| path.extension().is_some_and(|it| it == "io"));
     // Those that send change what others would read.
     scripts.sort_by_key(|path| (path.to_string_lossy().contains("sendRaw"), path.clone()));
     let failures = scripts.iter().filter_map(|path| {
+        standing.has_all_of(Instant::now());
         let difference = play(&chain, &node, &std::fs::read_to_string(path).unwrap())?;
         Some(format!("{}: {difference}", path.display()))
     });

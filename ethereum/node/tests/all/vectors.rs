@@ -4,6 +4,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use ethrex_common::types::{Block, BlockHeader};
+use ethrex_crypto::NativeCrypto;
+use ethrex_levm::db::Database;
 use ethrex_rlp::{decode::RLPDecode, encode::RLPEncode};
 use lattice_evm::block::{self, Draft, cost::Cost, state::State};
 use lattice_evm::store::Store;
@@ -76,6 +78,10 @@ fn with_witness(store: &Store, parent: &BlockHeader, rlp: &[u8]) -> Vec<u8> {
         let state = draft.state();
         if block.body.transactions.iter().all(|tx| draft.apply(tx, Cost::UNBOUNDED).is_ok()) {
             _ = draft.seal(block.body.withdrawals.unwrap_or_default());
+        }
+        // A draft forgets what an invalid transaction has read, which is its sender.
+        for sender in block.body.transactions.iter().flat_map(|tx| tx.sender(&NativeCrypto)) {
+            state.get_account_code(state.account(sender).unwrap().code_hash).unwrap();
         }
         Some(state)
     };
