@@ -4,7 +4,7 @@
 
 **The causes.** The node asked only for the newest rules. And a transaction that had failed alone was convicted by the next empty block that passed, however many had failed between.
 
-**The fix.** If the newest rules refuse a block, the node tries the others that the chain still allows. It names no module of its own, since a chain may run an earlier release's or its team's build.
+**The fix.** If the newest rules refuse a block, at the gateway or at its backers, the node tries the others that the chain still allows. It names no module of its own, since a chain may run an earlier release's or its team's build.
 A failure counts only if the very next block in its place becomes final, and it takes two. An empty block that fails clears everybody.
 
 **The cost.** While such an offer stands, each block takes two more requests. A true culprit takes two more blocks.

@@ -70,12 +70,11 @@ Most of these were found by reading, and have no test.
 | An EventSource ends for good on a proxy's 502 ([317](../bugs/bug-317-an-outage-ends-event-sources.md)). | Use `deploy/nginx.conf`, and reopen a closed source. |
 | Traefik has cut off the answer to a hand-in, and the cure is unproven. | Nothing. The hand-in is repeated. |
 
-### Quick proofs and Ethereum
+### Quick proofs
 
 | what can happen | what to do |
 |---|---|
 | A lying leader can cancel the quick proofs of pending blocks, and is not punished. | Nothing. They get the relay chain's proof, about half a second later. |
-| Senders who bid high on transactions that are over the Ethereum node's budget pay nothing, and may crowd out other large ones. | Send again what has no receipt. |
 
 ### Changes of validators
 

@@ -77,6 +77,7 @@ pub struct Post {
     pub head: H256,
     pub body: Bytes,
     pub cpu_ms: Option<u64>,
+    pub has_failed: bool,
 }
 
 async fn send(request: RequestBuilder) -> Result<Bytes> {
@@ -117,21 +118,25 @@ impl Gateway {
         self.get(format!("blocks/{id}"))
     }
 
-    /// Safe to repeat. New rules that are only offered are passed over if they refuse the block.
+    /// Safe to repeat. New rules that are only offered are passed over if they refuse the block,
+    /// here or at its backers.
     pub fn post(&self, post: &Post) -> Result<Status> {
-        let refusal = match self.post_under(None, post) {
-            Err(error) if code_of(&error) == "invalid-block" => error,
-            other => return other,
+        let newest = match post.has_failed {
+            true => None,
+            false => match self.post_under(None, post) {
+                Err(error) if code_of(&error) == "invalid-block" => Some(error),
+                other => return other,
+            },
         };
         let info = self.info()?;
-        let newest = info.rules_at(post.number).module;
-        for older in info.choices(post.number).filter(|it| it.module != newest) {
+        let module = info.rules_at(post.number).module;
+        for older in info.choices(post.number).filter(|it| it.module != module) {
             match self.post_under(Some(older.module), post) {
                 Err(error) if ["invalid-block", "wrong-rules"].contains(&code_of(&error)) => {}
                 other => return other,
             }
         }
-        Err(refusal)
+        newest.map_or_else(|| self.post_under(None, post), Err)
     }
 
     /// The first step adds the time, and runs the rules.

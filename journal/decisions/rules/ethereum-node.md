@@ -1,3 +1,7 @@
+---
+since: "**Replaced** in part: [the rules' own code now runs its blocks](one-evm-runs-blocks.md)."
+---
+
 # The Ethereum node reads its state with the rules' trie, and shows only what the gateway has run
 
 **The problem.** No real chain had ever been a tenant. A spike ran one on revm and ethrex, and left four traps.

@@ -37,11 +37,13 @@ impl Producer {
             let (hash, body, number) =
                 (block.header.hash(), block.body.clone(), block.header.number);
             // One that has failed may have been too slow, and gets all that the chain has.
-            let terms = self.terms.lock().filter(|_| block.failures == 0);
+            let has_failed = block.failures > 0;
+            let terms = self.terms.lock().filter(|_| !has_failed);
             let cpu_ms = terms.map(|terms| block.cost.declared_ms(terms.budget));
             drop(line);
             let start = Instant::now();
-            let answer = self.gateway.post(&Post { parent, number, head: hash, body, cpu_ms });
+            let answer =
+                self.gateway.post(&Post { parent, number, head: hash, body, cpu_ms, has_failed });
             tracing::debug!(number, took = ?start.elapsed(), "posted");
             if let Some(error) = self.heed(hash, parent, answer)? {
                 patience.bear(&format!("post block {number}"), &error);
