@@ -86,6 +86,6 @@ test("one chain", async (t) => {
     const { number } = (await info()).final;
     await until("another block", async () => (await info()).final.number > number);
     assert(files() < 200, `${files()}`);
-    idle.forEach((one) => one.destroy());
+    for (const one of idle) one.destroy();
   });
 });

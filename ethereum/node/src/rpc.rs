@@ -12,6 +12,8 @@ mod fees;
 mod filters;
 mod logs;
 mod params;
+mod prestate;
+mod request;
 mod server;
 mod socket;
 

@@ -41,6 +41,12 @@ fn apart<T>(step: impl FnOnce() -> T) -> T {
     step()
 }
 
+/// What the EVM knows of a block.
+pub fn environment(header: &Header, chain_id: u64, fork: Fork) -> EvmEnv {
+    revm::precompile::install_crypto(precompiles::Host);
+    EvmEnv::for_eth_block(header, fork, chain_id, Some(fork.blobs()))
+}
+
 impl<S: Source, I: Inspector<Context<S>> + Default> Run<S, I> {
     /// `header` has all that a producer chooses. The inspector is idle until it is asked for.
     #[inline(never)]
@@ -51,8 +57,7 @@ impl<S: Source, I: Inspector<Context<S>> + Default> Run<S, I> {
         chain_id: u64,
         fork: Fork,
     ) -> Result<Self, Flaw> {
-        revm::precompile::install_crypto(precompiles::Host);
-        let env = EvmEnv::for_eth_block(&header, fork, chain_id, Some(fork.blobs()));
+        let env = environment(&header, chain_id, fork);
         let state = State::new(source, parent, header.parent_hash);
         let evm = apart(|| EthEvmBuilder::new(state, env).inspector(I::default()).build());
         let context = EthBlockExecutionCtx {

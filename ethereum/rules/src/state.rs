@@ -51,6 +51,12 @@ impl<S> fmt::Debug for State<S> {
     }
 }
 
+/// A genesis can hold code that only begins like a delegation.
+pub fn bytecode(bytes: &[u8]) -> Bytecode {
+    let bytes = Bytes::copy_from_slice(bytes);
+    Bytecode::new_raw_checked(bytes.clone()).unwrap_or_else(|_| Bytecode::new_legacy(bytes))
+}
+
 impl<S: Source> State<S> {
     pub(crate) fn new(source: S, parent: &Header, parent_hash: B256) -> Self {
         Self {
@@ -161,11 +167,7 @@ impl<S: Source> revm::Database for State<S> {
         if let Some(code) = self.code.get(&hash) {
             return Ok(code.clone());
         }
-        let bytes = self.noting(|state| state.source.get(hash, Item::Code))?;
-        let bytes = Bytes::copy_from_slice(bytes.as_ref());
-        // A genesis can hold code that only begins like a delegation.
-        let code = Bytecode::new_raw_checked(bytes.clone())
-            .unwrap_or_else(|_| Bytecode::new_legacy(bytes));
+        let code = bytecode(self.noting(|state| state.source.get(hash, Item::Code))?.as_ref());
         self.code.insert(hash, code.clone());
         self.new_code.push(hash);
         Ok(code)

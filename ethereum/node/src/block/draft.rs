@@ -57,11 +57,11 @@ fn h256(hash: B256) -> H256 {
 }
 
 /// One of ethrex's types as the rules have it.
-fn recast<T: alloy_rlp::Decodable>(own: &impl RLPEncode) -> Result<T> {
+pub(super) fn recast<T: alloy_rlp::Decodable>(own: &impl RLPEncode) -> Result<T> {
     alloy_rlp::decode_exact(own.encode_to_vec()).map_err(|why| anyhow!("it is malformed: {why}"))
 }
 
-fn fork(store: &Store, header: &BlockHeader) -> Result<ethereum::Fork> {
+pub(super) fn fork(store: &Store, header: &BlockHeader) -> Result<ethereum::Fork> {
     Ok(match store.config.fork(header.timestamp) {
         Fork::Cancun => ethereum::Fork::Cancun,
         Fork::Prague => ethereum::Fork::Prague,

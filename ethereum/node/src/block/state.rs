@@ -131,6 +131,14 @@ impl State {
         Ok(trie.path.unwrap_or_default())
     }
 
+    pub fn code(&self, hash: H256) -> Result<Bytes> {
+        if hash == *EMPTY_KECCAK_HASH {
+            Ok(Bytes::new())
+        } else {
+            self.preimage(hash, Key::Code(hash))
+        }
+    }
+
     pub fn preimage(&self, hash: H256, key: Key) -> Result<Bytes> {
         self.reads.lock().get(hash, key)
     }
@@ -194,13 +202,9 @@ impl Database for State {
     }
 
     fn get_account_code(&self, hash: H256) -> Result<Code> {
-        if hash == *EMPTY_KECCAK_HASH {
-            return Ok(Code::default());
-        }
-        Ok(Code::from_bytecode_unchecked(self.reads.lock().get(hash, Key::Code(hash))?, hash))
+        Ok(Code::from_bytecode_unchecked(self.code(hash)?, hash))
     }
 
-    /// A validator can learn a contract's size only from its code.
     fn get_code_metadata(&self, hash: H256) -> Result<CodeMetadata> {
         Ok(CodeMetadata { length: self.get_account_code(hash)?.len() as u64 })
     }

@@ -38,8 +38,7 @@ impl View<'_> {
 
     pub(super) fn code(&self, params: &Params) -> Result {
         let state = self.state(params, 1)?;
-        let code = state.get_account_code(state.account(params.get(0)?)?.code_hash)?;
-        Ok(json!(Data(code.code_bytes())))
+        Ok(json!(Data(state.code(state.account(params.get(0)?)?.code_hash)?)))
     }
 
     pub(super) fn storage(&self, params: &Params) -> Result {

@@ -1,81 +1,57 @@
 //! Runs a transaction that is not sent.
 
 use super::params::{Data, Named, Params};
+use super::request::{self, Override};
 use super::{Error, Result, View, quantity};
-use crate::block::{Machine, Misfit, cost::Cost, state::State};
+use crate::block::{Misfit, cost::Cost, simulation::Simulation};
 use crate::producer::now_s;
+use alloy_eips::eip2930::AccessListItem;
 use ethrex_common::constants::POST_OSAKA_GAS_LIMIT_CAP;
-use ethrex_common::types::{BlockHeader, Code, GenericTransaction};
-use ethrex_common::{Address, H256, U256};
-use ethrex_crypto::NativeCrypto;
-use ethrex_vm::{Evm, ExecutionResult};
-use serde::Deserialize;
-use serde_json::{Map, Value, json};
-use std::{collections::HashMap, sync::Arc};
+use ethrex_common::{Address, U256};
+use revm::context::TxEnv;
+use revm::context::result::{ExecutionResult, HaltReason, ResultAndState};
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// A call need not fit a block, but it should not fill the node's memory.
-pub const CALL_LIMIT: Cost = Cost { ns: 10_000_000_000, bytes: 64 << 20 };
+const CALL_LIMIT: Cost = Cost { ns: 10_000_000_000, bytes: 64 << 20 };
+/// As in geth.
+const CALL_GAS: u64 = 50_000_000;
 /// An estimate may be this fraction too high.
 const ESTIMATE_SLACK: u64 = 64;
-
-/// What a caller pretends of an account.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase", deny_unknown_fields)]
-struct Override {
-    balance: Option<U256>,
-    nonce: Option<U256>,
-    code: Option<Data>,
-    /// In place of all its storage.
-    state: Option<HashMap<H256, U256>>,
-    state_diff: Option<HashMap<H256, U256>>,
-}
+/// An access list changes the gas that is left, and so may change what is read.
+const ACCESS_LIST_ROUNDS: usize = 8;
 
 struct Call {
-    tx: GenericTransaction,
-    header: BlockHeader,
-    state: Arc<State>,
-    overrides: HashMap<Address, Override>,
+    /// With the most gas that it may have.
+    tx: TxEnv,
+    simulation: Simulation,
 }
 
 impl Call {
-    fn machine(&self) -> Result<Machine> {
-        let mut machine = Machine::new(self.state.clone());
-        for (address, pretended) in &self.overrides {
-            pretend(&mut machine.vm, *address, pretended)?;
+    fn run(&mut self, gas_limit: u64, limit: Cost) -> std::result::Result<ResultAndState, Misfit> {
+        self.simulation.run(TxEnv { gas_limit, ..self.tx.clone() }, limit)
+    }
+
+    fn succeed(&mut self, limit: Cost) -> Result<ExecutionResult> {
+        let result = self.run(self.tx.gas_limit, limit).map_err(Error::refused)?.result;
+        failure(&result).map_or(Ok(result), Err)
+    }
+}
+
+fn failure(result: &ExecutionResult) -> Option<Error> {
+    Some(match result {
+        ExecutionResult::Success { .. } => return None,
+        ExecutionResult::Revert { output, .. } => {
+            let said = reason(output).map(|text| format!(": {text}")).unwrap_or_default();
+            let error = Error::new(Error::REVERTED, format_args!("execution reverted{said}"));
+            Error { data: Some(json!(Data(output.0.clone()))), ..error }
         }
-        Ok(machine)
-    }
-
-    fn run(&self, gas: u64, limit: Cost) -> Result<std::result::Result<ExecutionResult, Misfit>> {
-        let tx = GenericTransaction { gas: Some(gas), ..self.tx.clone() };
-        let outcome = self.machine()?.within(limit, |vm| {
-            let result = vm.simulate_tx_from_generic(&tx, &self.header)?;
-            let gas = result.gas_used() + result.gas_refunded();
-            Ok((result, gas))
-        });
-        Ok(outcome.map(|(result, _)| result))
-    }
-
-    fn succeed(&self, gas: u64, limit: Cost) -> Result<ExecutionResult> {
-        match self.run(gas, limit)?.map_err(Error::refused)? {
-            ExecutionResult::Revert { output, .. } => {
-                let said = reason(&output).map(|text| format!(": {text}")).unwrap_or_default();
-                let error = Error::new(Error::REVERTED, format_args!("execution reverted{said}"));
-                Err(Error { data: Some(json!(Data(output))), ..error })
-            }
-            ExecutionResult::Halt { reason, .. } => Err(Error::refused(reason)),
-            success => Ok(success),
+        ExecutionResult::Halt { reason: HaltReason::OutOfGas(_), .. } => {
+            Error::refused("out of gas")
         }
-    }
-
-    /// The most that the sender has named, and can pay for.
-    fn most_gas(&self) -> Result<u64> {
-        let most = self.tx.gas.unwrap_or(u64::MAX).min(POST_OSAKA_GAS_LIMIT_CAP);
-        let price = self.tx.gas_price.max(self.tx.max_fee_per_gas.unwrap_or_default().into());
-        let balance = self.machine()?.vm.db.get_account(self.tx.from)?.info.balance;
-        let paid = balance.checked_sub(self.tx.value).and_then(|rest| rest.checked_div(price));
-        Ok(paid.map_or(most, |paid| paid.min(most.into()).as_u64()))
-    }
+        ExecutionResult::Halt { reason, .. } => Error::refused(reason),
+    })
 }
 
 /// The text of Solidity's `Error(string)`.
@@ -84,93 +60,115 @@ fn reason(output: &[u8]) -> Option<&str> {
     str::from_utf8(rest.get(..U256::from_big_endian(&words[32..]).try_into().ok()?)?).ok()
 }
 
-fn pretend(vm: &mut Evm, address: Address, pretended: &Override) -> Result<()> {
-    let code = pretended.code.clone().map(|code| Code::from_bytecode(code.0, &NativeCrypto));
-    vm.db.codes.extend(code.clone().map(|code| (code.hash, code)));
-    let account = vm.db.get_account_mut(address)?;
-    let info = &mut account.info;
-    info.balance = pretended.balance.unwrap_or(info.balance);
-    info.nonce = pretended.nonce.map_or(Ok(info.nonce), u64::try_from).map_err(Error::params)?;
-    info.code_hash = code.map_or(info.code_hash, |code| code.hash);
-    account.exists = true;
-    if pretended.state.is_some() {
-        // The EVM then takes every other slot for zero.
-        account.mark_destroyed();
-        account.mark_modified();
-    }
-    account.storage.extend(pretended.state.iter().chain(&pretended.state_diff).flatten());
-    Ok(())
-}
-
 impl View<'_> {
-    fn prepare(&self, params: &Params) -> Result<Call> {
+    /// One that is `to_be_sent` will run in a later block than `latest`, where it may take another path.
+    fn prepare(&self, params: &Params, to_be_sent: bool) -> Result<Call> {
         if params.0.get(3).is_some_and(|overrides| !overrides.is_null()) {
             return Err(Error::params("overrides of the block are not supported"));
         }
-        let mut fields: Map<String, Value> = params.get(0)?;
-        fields.retain(|_, value| !value.is_null());
-        fields.entry("to").or_insert(Value::Null);
-        let tx: GenericTransaction = Params(vec![fields.into()]).get(0)?;
-        // ethrex adds these without a check.
-        let tip = tx.max_priority_fee_per_gas.unwrap_or_default();
-        if tip > u64::MAX / 2 {
-            return Err(Error::params("max priority fee per gas is too high"));
-        }
         let (named, store) = (params.block(1)?, &self.chain.store);
-        let mut header = self.header(named)?;
-        let state = Arc::new(State::after(store, &header));
-        if named == Named::Pending {
-            (header.number, header.timestamp) = (header.number + 1, header.timestamp.max(now_s()));
+        let (mut tx, after) =
+            (request::transaction(params, store.config.chain_id)?, self.header(named)?);
+        let mut header = after.clone();
+        if named == Named::Pending || named == Named::Latest && to_be_sent {
+            (header.number, header.parent_hash) = (after.number + 1, after.hash());
+            header.timestamp = after.timestamp.max(now_s());
         }
-        let overrides = params.get::<Option<_>>(2)?.unwrap_or_default();
-        Ok(Call { tx, header, state, overrides })
+        // As in geth, one that names no fee pays none.
+        header.base_fee_per_gas =
+            header.base_fee_per_gas.map(|fee| fee * u64::from(tx.gas_price > 0));
+        let mut simulation = Simulation::new(store, &after, &header)?;
+        for (address, pretended) in
+            params.get::<Option<HashMap<Address, Override>>>(2)?.unwrap_or_default()
+        {
+            pretended.apply(address, &mut simulation)?;
+        }
+        let cap =
+            if to_be_sent { POST_OSAKA_GAS_LIMIT_CAP.min(header.gas_limit) } else { CALL_GAS };
+        let balance = simulation.state().load_account(tx.caller)?.info.balance;
+        let paid = balance
+            .saturating_sub(tx.value)
+            .checked_div(alloy_primitives::U256::from(tx.gas_price));
+        // With less than a transfer's gas, the error would be about that, and not about the money.
+        let paid = paid.map_or(cap, |paid| paid.saturating_to::<u64>().max(21_000));
+        tx.gas_limit = tx.gas_limit.min(cap).min(paid);
+        Ok(Call { tx, simulation })
     }
 
     pub(super) fn call(&self, params: &Params) -> Result {
-        let call = self.prepare(params)?;
-        Ok(json!(Data(call.succeed(call.most_gas()?, CALL_LIMIT)?.output())))
+        let output = self.prepare(params, false)?.succeed(CALL_LIMIT)?.into_output();
+        Ok(json!(Data(output.unwrap_or_default().0)))
     }
 
     /// It also refuses what no block could hold, so that the sender learns of that.
     pub(super) fn estimate_gas(&self, params: &Params) -> Result {
-        let mut call = self.prepare(params)?;
-        // The transaction will run in a later block, where it may take another path.
-        if params.block(1)? == Named::Latest {
-            call.header.number += 1;
-            call.header.timestamp = call.header.timestamp.max(now_s());
-        }
+        let mut call = self.prepare(params, true)?;
         let share = self.node.producer.as_ref().and_then(|producer| producer.share());
-        let mut enough = call.most_gas()?;
-        let result = call.succeed(enough, share.unwrap_or(CALL_LIMIT))?;
-        let spent = result.gas_used() + result.gas_refunded();
+        let mut enough = call.tx.gas_limit;
+        let result = call.succeed(share.unwrap_or(CALL_LIMIT)).map_err(|error| {
+            let is_short =
+                ["out of gas", "intrinsic gas"].iter().any(|it| error.message.starts_with(it));
+            if is_short {
+                Error::refused(format_args!("gas required exceeds allowance ({enough})"))
+            } else {
+                error
+            }
+        })?;
+        let spent = result.gas().total_gas_spent().max(result.tx_gas_used());
         // Most need just what they spend, or that and the part which a call withholds.
         let mut guesses = [spent, (spent + 2300) * 64 / 63].into_iter();
         let mut too_little = spent.saturating_sub(1);
         while enough.saturating_sub(too_little) > (enough / ESTIMATE_SLACK).max(1) {
             let guess = guesses.find(|gas| (too_little + 1..enough).contains(gas));
             let gas = guess.unwrap_or(too_little.midpoint(enough).min(2 * too_little + 1));
-            match call.run(gas, CALL_LIMIT)? {
-                Ok(result) if result.is_success() => enough = gas,
-                Err(Misfit::Fault(fault)) => return Err(fault.into()),
-                _ => too_little = gas,
+            match call.run(gas, CALL_LIMIT) {
+                Ok(outcome) if outcome.result.is_success() => enough = gas,
+                Err(Misfit::Invalid(_)) | Ok(_) => too_little = gas,
+                Err(fault) => return Err(Error::refused(fault)),
             }
         }
         Ok(quantity(enough))
     }
 
     pub(super) fn access_list(&self, params: &Params) -> Result {
-        let call = self.prepare(params)?;
-        let tx = GenericTransaction { gas: Some(call.most_gas()?), ..call.tx.clone() };
-        let run = |vm: &mut Evm| Ok((vm.create_access_list(&tx, &call.header)?, 0));
-        let ((gas, list, error), _) =
-            call.machine()?.within(CALL_LIMIT, run).map_err(Error::refused)?;
-        let list =
-            list.iter().map(|(address, keys)| json!({ "address": address, "storageKeys": keys }));
-        let mut answer =
-            json!({ "accessList": list.collect::<Vec<_>>(), "gasUsed": quantity(gas) });
-        if let Some(error) = error {
-            answer["error"] = error.into();
+        let mut call = self.prepare(params, true)?;
+        let given = call
+            .tx
+            .access_list
+            .iter()
+            .map(|it| (it.address, it.storage_keys.iter().copied().collect()));
+        let mut list: BTreeMap<_, BTreeSet<_>> = given.collect();
+        for _ in 0..ACCESS_LIST_ROUNDS {
+            let item = |(&address, keys): (_, &BTreeSet<_>)| AccessListItem {
+                address,
+                storage_keys: keys.iter().copied().collect(),
+            };
+            call.tx.access_list = list.iter().map(item).collect::<Vec<_>>().into();
+            let outcome = call.run(call.tx.gas_limit, CALL_LIMIT).map_err(Error::refused)?;
+            let before = list.clone();
+            for (address, account) in outcome.state {
+                let is_party = address == call.tx.caller || call.tx.kind.to() == Some(&address);
+                let is_warm =
+                    is_party || account.is_created() || call.simulation.is_always_warm(address);
+                if !is_warm || !account.storage.is_empty() {
+                    list.entry(address)
+                        .or_default()
+                        .extend(account.storage.into_keys().map(alloy_primitives::B256::from));
+                }
+            }
+            if list == before {
+                let spelt = list.iter().map(|(address, keys)| {
+                    let keys: Value = keys.iter().map(ToString::to_string).collect();
+                    json!({ "address": format!("{address:#x}"), "storageKeys": keys })
+                });
+                let gas = quantity(outcome.result.tx_gas_used());
+                let mut answer = json!({ "accessList": spelt.collect::<Value>(), "gasUsed": gas });
+                if let Some(error) = failure(&outcome.result) {
+                    answer["error"] = error.message.into();
+                }
+                return Ok(answer);
+            }
         }
-        Ok(answer)
+        Err(Error::refused("what it reads changes with every access list"))
     }
 }

@@ -1,15 +1,12 @@
 //! Raw blocks, and traces.
 
-use super::calls::CALL_LIMIT;
 use super::params::{Data, Named, Params};
-use super::{Error, Result, View};
-use crate::block::{Machine, state::State};
+use super::{Error, Result, View, prestate, server::MAX_ANSWER_BYTES};
+use crate::block::{simulation::Simulation, state::State};
 use crate::chain::Mined;
-use ethrex_common::tracing::PrestateResult;
-use ethrex_common::types::Block;
 use ethrex_crypto::NativeCrypto;
 use ethrex_rlp::encode::RLPEncode;
-use ethrex_vm::{Evm, EvmError};
+use ethrex_vm::Evm;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -44,17 +41,6 @@ impl Tracing {
         let named = params.get::<Option<Self>>(1)?;
         named.ok_or_else(|| Error::params("name the tracer `callTracer` or `prestateTracer`"))
     }
-
-    fn run(&self, vm: &mut Evm, block: &Block, at: usize) -> std::result::Result<Value, EvmError> {
-        let Options { only_top_call, with_log, diff_mode } = self.tracer_config;
-        Ok(match self.tracer {
-            Tracer::Calls => json!(vm.trace_tx_calls(block, at, only_top_call, with_log)?.first()),
-            Tracer::Prestate => match vm.trace_tx_prestate(block, at, diff_mode, false)? {
-                PrestateResult::Prestate(before) => json!(before),
-                PrestateResult::Diff(both) => json!(both),
-            },
-        })
-    }
 }
 
 fn raw(bytes: Vec<u8>) -> Value {
@@ -87,16 +73,38 @@ impl View<'_> {
         how: &Tracing,
     ) -> Result<Vec<Value>> {
         let parent = self.header(Named::Hash(mined.block.header.parent_hash))?;
-        let mut machine = Machine::new(Arc::new(State::after(&self.chain.store, &parent)));
-        let run = |vm: &mut Evm| {
-            vm.rerun_block(&mined.block, Some(some.start))?;
-            Ok((
-                some.map(|at| how.run(vm, &mined.block, at))
-                    .collect::<std::result::Result<_, _>>()?,
-                0,
-            ))
+        let (store, block) = (&self.chain.store, &mined.block);
+        let (Options { only_top_call, with_log, diff_mode }, mut bytes) = (&how.tracer_config, 0);
+        let mut bounded = |trace: Value| {
+            bytes += trace.to_string().len();
+            (bytes <= MAX_ANSWER_BYTES)
+                .then_some(trace)
+                .ok_or(Error::new(Error::LIMIT, "response too large"))
         };
-        Ok(machine.within(CALL_LIMIT, run).map_err(Error::refused)?.0)
+        match how.tracer {
+            Tracer::Calls => {
+                let state = Arc::new(State::after(store, &parent));
+                let mut vm = Evm::new_from_db_for_l1(state, Arc::new(NativeCrypto));
+                vm.rerun_block(block, Some(some.start))?;
+                let trace = |at| {
+                    bounded(json!(vm.trace_tx_calls(block, at, *only_top_call, *with_log)?.first()))
+                };
+                some.map(trace).collect()
+            }
+            Tracer::Prestate => {
+                let (mut simulation, all) =
+                    (Simulation::new(store, &parent, &block.header)?, &block.body.transactions);
+                for tx in &all[..some.start] {
+                    prestate::apply(&mut simulation, tx, |_, _| Ok(()))?;
+                }
+                let trace = |tx| {
+                    prestate::apply(&mut simulation, tx, |it, read| {
+                        prestate::trace(it, read, *diff_mode)
+                    })
+                };
+                all[some].iter().map(trace).map(|trace| bounded(trace?)).collect()
+            }
+        }
     }
 
     pub(super) fn trace_transaction(&self, params: &Params) -> Result {

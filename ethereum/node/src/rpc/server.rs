@@ -13,7 +13,7 @@ use tokio::{net::TcpListener, sync::Semaphore};
 /// These three are geth's.
 const MAX_REQUEST_BYTES: usize = 5 << 20;
 const MAX_BATCH: usize = 1000;
-const MAX_ANSWER_BYTES: usize = 25 << 20;
+pub const MAX_ANSWER_BYTES: usize = 25 << 20;
 /// Each takes a thread.
 static WORKING: Semaphore = Semaphore::const_new(64);
 

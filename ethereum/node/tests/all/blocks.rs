@@ -87,7 +87,7 @@ fn slow_work_is_charged_beyond_its_gas() {
         )
     };
     let all = [
-        ("5f5f5f09".into(), 100),
+        ("60075f5f09".into(), 100),
         (call(6, 0), 1000),
         (call(7, 0), 35_000),
         (format!("6064600353{}", call(9, 213)), 100 * 6),

@@ -170,6 +170,17 @@ fn a_power_cut_in_a_flush_leaves_no_gap_in_the_state() {
     assert_eq!(receipt["result"]["blockNumber"], "0xb");
 }
 
+/// The copy has listed the folder before a new table, and reads the manifest after it.
+#[test]
+#[should_panic(expected = "which is left as it is")] // Open bug 4070.
+fn a_copy_of_a_running_node_opens() {
+    let bench = Bench::open(Bench::new(|_| ()).close());
+    bench.build();
+    let data = bench.close();
+    fs::remove_file(named(&data.path().join("blocks"), ".sst").pop().unwrap()).unwrap();
+    Bench::open(data);
+}
+
 /// `ethereum/tests/store-folder.mjs` has made it, with the `lattice-evm` of dbfcd1be.
 #[test]
 fn a_folder_of_release_4_opens_whole_and_goes_on() {

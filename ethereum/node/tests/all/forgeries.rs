@@ -116,3 +116,13 @@ fn a_damaged_witness_is_refused() {
         assert!(producer.verdict(&sealed.body[..at]).is_err(), "{at} bytes");
     }
 }
+
+#[test]
+#[should_panic(expected = "a producer may choose an older time")] // Open bug 4065.
+fn a_timestamp_is_at_most_a_minute_old() {
+    let producer = Producer::new();
+    let run = || validate(&producer.parent.hash().0, &producer.body(vec![]));
+    let (_, outbox) = mail::with(Default::default(), NOW_S * 1000, run).unwrap();
+    let most_s = u64::from(outbox.max_age_ms.unwrap().get()) / 1000 + CLOCK_SLACK_S;
+    assert!(most_s <= 60, "a producer may choose an older time");
+}

@@ -2,6 +2,7 @@
 
 mod bench;
 mod blocks;
+mod calls;
 mod disks;
 mod forgeries;
 mod gateways;
