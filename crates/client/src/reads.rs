@@ -15,7 +15,7 @@ const BUNDLE_BYTES_PER_MS: u64 = 4000;
 /// The size of rules is not known before they come. This is the usual cap of a module, in hex.
 const RULES_BYTES: u64 = 8 << 20;
 /// Nearly every proof has one relay header.
-const USUAL_HEADERS: usize = 16;
+pub(crate) const USUAL_HEADERS: usize = 16;
 const SECOND_OPINIONS: usize = 8;
 
 /// "Not final" is taken from a few validators, unconfirmed. So where no honest one says it, it
@@ -62,7 +62,7 @@ impl Client {
         let ask = |at| async move {
             let is_it = |rules: &TimedRules| rules.hash() == hash;
             let rules = self.get_large(at, path, is_it).await.map_err(without_not_final)?;
-            let other = || Code::WrongRules.because("that block must name other rules").into();
+            let other = || Code::WrongRules.because("it gave other rules").into();
             is_it(&rules).then_some(rules).ok_or_else(other)
         };
         // Copies would share our link, so callers take turns, and validators are added slowly.

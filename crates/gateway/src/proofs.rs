@@ -5,11 +5,12 @@
 //! asks again, and is spared that.
 
 use super::{Gateway, State, questions::Care, quick::RULING_TIME};
+use futures::FutureExt;
 use lattice_client::Error;
-use lattice_http::{Code, Problem, wire::BlockStatus};
+use lattice_http::{Code, Problem, runs::Run, wire::BlockStatus};
 use lattice_producer::{Answer, Ask, Event};
 use lattice_protocol::{ChainName, Proof, RulingKind};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 fn not_final(number: u64) -> Problem {
@@ -36,6 +37,21 @@ impl Gateway {
             });
         }
         proof
+    }
+
+    /// For a reader who goes on from `first`, unless that proof is near at hand, or is the last.
+    pub(super) fn run_from(self: Arc<Self>, name: &ChainName, first: u64) -> Option<Run<Proof>> {
+        let is_kept = || self.archive.as_ref().is_some_and(|it| it.is_done_with(first));
+        let is_needless = *name == self.chain && (first >= self.final_number() || is_kept());
+        if is_needless || self.state.borrow().final_proof(name, first).is_some() {
+            return None;
+        }
+        let name = name.clone();
+        let run = async move {
+            let proofs = self.questions.final_run(&name, first).await;
+            proofs.into_iter().map(|it| self.noted(it)).collect()
+        };
+        Some(run.boxed())
     }
 
     /// One that is at hand, or else `fetch`'s, unless a delivery brings it meanwhile.

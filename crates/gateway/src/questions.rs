@@ -5,7 +5,10 @@
 
 use super::rounds::Rounds;
 use lattice_client::{Client, Error};
-use lattice_http::wire::{BlockStatus, ChainInfo, NodeStatus};
+use lattice_http::{
+    history::PAGE_BLOCKS,
+    wire::{BlockStatus, ChainInfo, NodeStatus},
+};
 use lattice_protocol::{BlockId, ChainName, Proof};
 use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
@@ -14,6 +17,8 @@ use tokio::sync::Mutex;
 const ASKED: usize = 32;
 /// The same for proofs that are waited for, each of which takes three sockets.
 const WATCHED: usize = 128;
+/// And for runs of proofs, each of which keeps a core busy for a moment.
+const RUNS: usize = 4;
 /// How long the network's status may take, and is then kept: this much, and more for each validator.
 const STATUS_TIME: Duration = Duration::from_millis(500);
 const STATUS_TIME_EACH: Duration = Duration::from_millis(3);
@@ -33,6 +38,7 @@ pub(super) struct Questions {
     blocks: Rounds<(BlockId, Care), Result<BlockStatus, Error>>,
     rulings: Rounds<BlockId, Result<Proof, Error>>,
     finals: Rounds<(ChainName, u64), Result<Proof, Error>>,
+    runs: Rounds<(ChainName, u64), Vec<Proof>>,
     awaited_rulings: Rounds<BlockId, Proof>,
     awaited_finals: Rounds<(ChainName, u64), Proof>,
     status: Mutex<Heard>,
@@ -54,6 +60,7 @@ impl Questions {
             blocks: Rounds::new(ASKED),
             rulings: Rounds::new(ASKED),
             finals: Rounds::new(ASKED),
+            runs: Rounds::new(RUNS),
             awaited_rulings: Rounds::new(WATCHED),
             awaited_finals: Rounds::new(WATCHED),
             status: Mutex::new(Heard { status, at: Instant::now(), tried_at: None }),
@@ -87,6 +94,12 @@ impl Questions {
     pub async fn final_block(&self, name: &ChainName, number: u64) -> Result<Proof, Error> {
         let client = self.client.polling();
         self.finals.next((name.clone(), number), || client.final_block(name, number)).await
+    }
+
+    pub async fn final_run(&self, name: &ChainName, first: u64) -> Vec<Proof> {
+        self.runs
+            .any((name.clone(), first), || self.client.final_run(name, first, PAGE_BLOCKS))
+            .await
     }
 
     pub async fn wait_ruling(&self, id: BlockId) -> Proof {

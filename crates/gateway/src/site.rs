@@ -3,9 +3,10 @@
 use crate::Gateway;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::{TryFutureExt, stream::BoxStream};
 use lattice_http::{
     Problem,
+    runs::Run,
     server::{Caller, Hint, Reads, Subject},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
@@ -33,15 +34,16 @@ impl Reads for Newest {
     ) -> Result<BlockStatus, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let (id, as_final) = (it.present_id(id), |it| BlockStatus::new(&it, Stage::Final));
-            let kept = it.kept_header_of(id).await.map(|header| header.map(as_final));
-            let (is_recent, told) =
-                (it.state.borrow().proof(id).is_some(), it.block(id, until, wait, hint));
-            let status = match kept {
+            let kept = || it.kept_header_of(id).map_ok(|header| header.map(as_final));
+            let (found, told) = (kept().await, it.block(id, until, wait, hint));
+            let is_recent = it.state.borrow().proof(id).is_some();
+            let status = match found {
                 // The network has the timeline of such a block, unless its chain has been slow for a day.
                 Ok(Some(kept)) if is_recent => told
                     .await
                     .or_else(|no| if no.code.is_passing() { Err(no) } else { Ok(kept) })?,
-                kept => it.or_told(kept, told).await?,
+                Ok(Some(kept)) => kept,
+                _ => it.unless_kept(Subject::Block(id), told.await, kept()).await?,
             };
             Ok::<_, Problem>(
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
@@ -53,7 +55,7 @@ impl Reads for Newest {
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.id_for_bundle(id);
-            it.or_told(it.kept_bundle(id).await, it.bundle(id, caller)).await
+            it.kept_or_told(Subject::Block(id), || it.kept_bundle(id), it.bundle(id, caller)).await
         };
         self.0.across(read).await
     }
@@ -61,7 +63,7 @@ impl Reads for Newest {
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.present_id(id);
-            it.or_told(it.kept_proof(id).await, it.ruling(id, wait)).await
+            it.kept_or_told(Subject::Block(id), || it.kept_proof(id), it.ruling(id, wait)).await
         };
         self.0.across(read).await
     }
@@ -80,13 +82,7 @@ impl Reads for Newest {
         number: Option<u64>,
         hash: Option<Digest>,
     ) -> Result<TimedRules, Problem> {
-        let read = |it: Arc<Gateway>| async move {
-            match it.kept_rules(name, number, hash).await? {
-                Some(rules) => Ok(rules),
-                None => Reads::rules(&*it, name, number, hash).await,
-            }
-        };
-        self.0.across(read).await
+        self.0.across(|it| async move { it.any_rules(name, number, hash).await }).await
     }
 
     async fn final_block(
@@ -96,8 +92,9 @@ impl Reads for Newest {
         wait: Duration,
     ) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let kept = it.kept_proof_at(name, number).await;
-            it.or_told(kept, it.final_block(name, number, wait)).await
+            let kept = || it.kept_proof_at(name, number);
+            it.kept_or_told(Subject::Number(name, number), kept, it.final_block(name, number, wait))
+                .await
         };
         self.0.across(read).await
     }
@@ -113,10 +110,19 @@ impl Reads for Newest {
         wait: Duration,
     ) -> Result<Proof, Problem> {
         let read = |it: Arc<Gateway>| async move {
-            let kept = it.kept_proof_at(name, number).await;
-            it.or_told(kept, it.poll_final_block(name, number, wait)).await
+            let kept = || it.kept_proof_at(name, number);
+            it.kept_or_told(
+                Subject::Number(name, number),
+                kept,
+                it.poll_final_block(name, number, wait),
+            )
+            .await
         };
         self.0.across(read).await
+    }
+
+    fn final_run(&self, name: &ChainName, first: u64) -> Option<Run<Proof>> {
+        self.0.newest().run_from(name, first)
     }
 
     async fn kept_header(&self, name: &ChainName, number: u64) -> Result<Option<Header>, Problem> {
@@ -137,6 +143,10 @@ impl Reads for Newest {
 
     fn readiness(&self) -> Result<(), Problem> {
         self.0.newest().readiness()
+    }
+
+    fn unfitness(&self) -> Vec<Problem> {
+        self.0.archive.iter().filter_map(|it| it.hang()).collect()
     }
 
     fn metrics(&self) -> String {

@@ -5,6 +5,7 @@ pub mod history;
 pub mod pass;
 mod problem;
 pub mod question;
+pub mod runs;
 pub mod server;
 mod sighting;
 pub mod wire;

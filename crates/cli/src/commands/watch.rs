@@ -2,9 +2,11 @@ use crate::{
     network::{Network, telling_outages},
     output::waiting,
 };
+use futures::{FutureExt, Stream, StreamExt, stream};
 use lattice_client::{Client, Code, Error, wire::BlockStatus};
+use lattice_http::runs::with_runs;
 use lattice_protocol::{ChainName, Proof};
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 /// Between looks at whether the proof that is awaited has expired.
 const PAUSE: Duration = Duration::from_secs(10);
@@ -35,13 +37,39 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         {
             return Err(error.into());
         }
-        for before in after..after.saturating_add(args.count.unwrap_or(u64::MAX)) {
-            let what = || format!("waiting for block {}", before + 1);
-            let proof = across(client, chain, async |it| next(it, chain, before + 1).await);
-            output.block(&BlockStatus::ruled(&waiting(what, proof).await?))?;
-        }
-        Ok(())
+        let (printed, last) =
+            (Cell::new(after), after.saturating_add(args.count.unwrap_or(u64::MAX)));
+        let print = async |client: &Client| {
+            let mut proofs = std::pin::pin!(proofs(client, chain, printed.get(), last));
+            let what = || format!("waiting for block {}", printed.get() + 1);
+            while printed.get() < last
+                && let Some(proof) = waiting(what, proofs.next()).await
+            {
+                if let Err(error) = output.block(&BlockStatus::ruled(&proof?)) {
+                    return Ok(Err(error));
+                }
+                printed.set(printed.get() + 1);
+            }
+            Ok(Ok(()))
+        };
+        across(client, chain, print).await?
     })
+}
+
+fn proofs(
+    client: &Client,
+    chain: &ChainName,
+    after: u64,
+    last: u64,
+) -> impl Stream<Item = Result<Proof, Error>> {
+    let singles = move |first| stream::iter(first..=last).then(|it| next(client, chain, it));
+    let run = move |first| {
+        let (client, chain) = (client.clone(), chain.clone());
+        let run =
+            async move { client.final_run(&chain, first, (last - first).saturating_add(1)).await };
+        (first < last).then(|| run.map(|all| all.into_iter().map(Ok).collect()).boxed())
+    };
+    with_runs(after.saturating_add(1), singles, run)
 }
 
 /// Begins `read` again in each epoch at which the chain arrives.

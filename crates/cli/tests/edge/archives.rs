@@ -144,8 +144,17 @@ fn history_and_events_give_proofs_at_validators_and_gateways() {
     let (gateway, validator) = (free_address(), team.network.configs[0].api);
     let _running = (team.network.start_all(), team.gateway(gateway, None));
     assert_eq!(team.history(gateway, 0, ""), (Vec::new(), 200));
-    let ids = Vec::from_iter((0..6).map(|_| team.pay(gateway)));
-    for server in [validator, gateway] {
+    // An archive takes others' blocks while it runs, and those that it has missed when it is back.
+    let archive = free_address();
+    let first = team.gateway(archive, Some("archive"));
+    let mut ids = vec![team.pay(gateway)];
+    wait_until_archived(archive, 1.0, 0.0);
+    ids.push(team.pay(archive));
+    crash(first);
+    ids.extend((0..4).map(|_| team.pay(gateway)));
+    let _archive = team.gateway(archive, Some("archive"));
+    wait_until_archived(archive, 6.0, 0.0);
+    for server in [validator, gateway, archive] {
         for query in ["", "count=4", "bundles=true"] {
             assert_eq!(team.history(server, 0, query), (ids.clone(), 200));
         }
@@ -172,6 +181,8 @@ fn history_and_events_give_proofs_at_validators_and_gateways() {
     }
 }
 
+/// Nothing has to fit into the retention: each archive has made its blocks itself, and takes each proof
+/// while that is the tip's.
 #[test]
 #[ignore = "slow"]
 fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap() {
@@ -179,15 +190,20 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
     let [plain, whole, holed] = [(); 3].map(|()| free_address());
     let _validators = team.network.start_all();
     let _plain = team.gateway(plain, None);
-    let (first, second) = (team.gateway(whole, Some("whole")), team.gateway(holed, Some("holed")));
-    let mut ids = vec![team.pay(whole)];
+    let copy = |from, to| {
+        let folders = [from, to].map(|name| team.path(name));
+        assert!(Command::new("cp").arg("-r").args(folders).status().unwrap().success());
+    };
+    let first = team.gateway(holed, Some("holed"));
+    let mut ids = vec![team.pay(holed)];
     wait_until_archived(holed, 1.0, 0.0);
-    crash(second);
-    ids.push(team.pay(whole));
     crash(first);
-    ids.extend([team.pay(plain), team.pay(plain)]);
-    let _whole = team.gateway(whole, Some("whole"));
-    wait_until_archived(whole, 4.0, 0.0);
+    copy("holed", "whole");
+    let running = team.gateway(whole, Some("whole"));
+    for number in 2..=4 {
+        ids.push(team.pay(whole));
+        wait_until_archived(whole, number.into(), 0.0);
+    }
 
     // The fourth block keeps its proof, since it is the newest.
     for config in &team.network.configs {
@@ -197,14 +213,10 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
     }
     assert!(team.follow(plain).unwrap_err().contains("410"));
     assert_eq!(team.history(plain, 0, ""), (Vec::new(), 410));
-    let second = team.gateway(holed, Some("holed"));
-    wait_until_archived(holed, 4.0, 3.0);
-    ids.push(team.pay(whole));
-    wait_until_archived(holed, 5.0, 3.0);
 
-    assert_eq!(team.follow(whole).unwrap(), "50");
+    assert_eq!(team.follow(whole).unwrap(), "40");
     assert_eq!(team.history(whole, 0, "bundles=true"), (ids.clone(), 200));
-    assert!(team.events(whole).take(5).eq(ids.clone()));
+    assert!(team.events(whole).take(4).eq(ids.clone()));
     team.payments(&format!("prove {} --out receipt --gateway http://{whole}", ids[0])).unwrap();
     let verify = "verify receipt --genesis genesis.json --amount 10 --to";
     assert!(team.payments(&format!("{verify} bob")).unwrap().contains("in block 1 of"));
@@ -218,6 +230,11 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
     .unwrap();
     assert!(team.payments(&format!("{verify} bob")).unwrap_err().contains("does not belong"));
 
+    drop(running);
+    let second = team.gateway(holed, Some("holed"));
+    wait_until_archived(holed, 4.0, 3.0);
+    ids.push(team.pay(holed));
+    wait_until_archived(holed, 5.0, 3.0);
     assert!(team.follow(holed).unwrap_err().contains("410"));
     assert_eq!(team.history(holed, 0, ""), (ids[..1].to_vec(), 410));
     assert_eq!(Vec::from_iter(team.events(holed)), ids[..1]);
@@ -225,10 +242,9 @@ fn a_follower_rebuilds_the_state_from_an_archive_and_never_from_one_with_a_gap()
     assert_eq!(team.history(holed, 3, "bundles=true"), (Vec::new(), 410));
 
     drop(second);
-    wait_until_archived(whole, 5.0, 0.0);
-    let folders = ["whole", "holed/import"].map(|name| team.path(name));
-    assert!(Command::new("cp").arg("-r").args(folders).status().unwrap().success());
+    copy("whole", "holed/import");
     let _holed = team.gateway(holed, Some("holed"));
     wait_until_archived(holed, 5.0, 0.0);
     assert_eq!(team.follow(holed).unwrap(), "50");
+    assert_eq!(team.history(holed, 0, "bundles=true"), (ids, 200));
 }

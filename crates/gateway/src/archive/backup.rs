@@ -52,7 +52,7 @@ impl Archive {
         let archive = Self::at(root, chain, lock(root)?);
         lattice_files::make_folder(&root.join("final")).map_err(at(root))?;
         let listed = archive.list()?;
-        let mut numbers = listed.done.union(&listed.lone).flatten().peekable();
+        let mut numbers = listed.whole.union(&listed.lone).flatten().peekable();
         if numbers.peek().is_none()
             || numbers.any(|it| matches!(archive.proof(network, it), Ok(Some(_))))
         {
@@ -66,7 +66,7 @@ impl Archive {
     fn take_marks(&self, backup: &Path, network: &ValidatorSet) -> Result<(), DiskError> {
         let backup = Self::at(backup, &self.chain, self.lock.try_clone().map_err(at(&self.root))?);
         let listed = self.list()?;
-        for gap in (&listed.done | &listed.lone).gaps(&(1..u64::MAX)) {
+        for gap in (&listed.whole | &listed.lone).gaps(&(1..u64::MAX)) {
             let marked =
                 gap.clone().rev().take_while(|it| backup.final_path(*it, IMPLIED).exists());
             if let Some(least) = marked.last()

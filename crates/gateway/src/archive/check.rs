@@ -3,7 +3,7 @@
 //! A pass over the whole archive can take longer than validators keep a bundle. So each block is also
 //! read at fixed ages within that time. That work grows with the chain's rate, and not with the archive.
 
-use super::{Archive, Numbers, fill::Filler};
+use super::{Archive, fill::Filler};
 use crate::Gateway;
 use futures::future::select_all;
 use std::{
@@ -25,18 +25,6 @@ fn now_ms() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
-impl Numbers {
-    /// Those from `first` on whose bundles should be here.
-    fn kept_from(&self, first: u64, most: usize) -> Vec<u64> {
-        let later = self.done.overlapping(first..u64::MAX).map(|it| it.start.max(first)..it.end);
-        later
-            .flat_map(|range| Vec::from_iter(self.lost.gaps(&range)))
-            .flatten()
-            .take(most)
-            .collect()
-    }
-}
-
 impl Gateway {
     pub(super) async fn keep_checking(&self, archive: &Archive) -> Infallible {
         let at_ages = select_all(AGES.map(|age| Box::pin(self.check_at_age(archive, age))));
@@ -47,8 +35,7 @@ impl Gateway {
     async fn check_all(&self, archive: &Archive) -> Infallible {
         let filler = Filler::new(self, archive);
         loop {
-            let done = archive.numbers.lock().done.clone();
-            for range in done.into_iter().rev() {
+            for range in (&archive.ledger.whole() | &archive.ledger.lone()).into_iter().rev() {
                 for number in range.rev() {
                     sleep(self.check(archive, &filler, number).await * REST).await;
                 }
@@ -64,7 +51,7 @@ impl Gateway {
         let mut next =
             self.first_since(archive, now_ms().saturating_sub(age_ms + twelfth_ms)).await;
         loop {
-            let number = archive.numbers.lock().kept_from(next, 1).pop();
+            let number = archive.ledger.whole_from(next, 1).pop();
             let due_ms = match number {
                 Some(number) => {
                     self.time_ms(number).await.map_or(0, |it| it.saturating_add(age_ms))
@@ -84,10 +71,10 @@ impl Gateway {
 
     /// The least number from which on every kept block became final after `since_ms`.
     async fn first_since(&self, archive: &Archive, since_ms: u64) -> u64 {
-        let (mut start, mut end) = (1, archive.numbers.lock().done.last().map_or(1, |it| it.end));
+        let (mut start, mut end) = (1, archive.ledger.whole().last().map_or(1, |it| it.end));
         while start < end {
             let (middle, mut time_ms) = (start.midpoint(end), None);
-            let probes = archive.numbers.lock().kept_from(middle, PROBES);
+            let probes = archive.ledger.whole_from(middle, PROBES);
             for number in probes {
                 if time_ms.is_none() {
                     time_ms = self.time_ms(number).await;
@@ -116,11 +103,7 @@ impl Gateway {
         };
         let (is_read, work) = (self.in_archive(read).await.is_ok(), began.elapsed());
         // An error may pass, so the block stays among those that are done.
-        if is_read || filler.keep(number).await.is_ok() {
-            archive.numbers.lock().unreadable.remove(number..number + 1);
-        } else {
-            archive.numbers.lock().unreadable.insert(number..number + 1);
-        }
+        archive.ledger.note_check(number, is_read || filler.keep(number, None).await.is_ok());
         work
     }
 }

@@ -1,6 +1,6 @@
 //! Filling an archive from elsewhere than a running network.
 
-use super::{ALONE, Archive, WHOLE};
+use super::Archive;
 use crate::DiskError;
 use lattice_protocol::{ChainName, Header, Proof, ValidatorSet};
 use std::path::Path;
@@ -19,6 +19,6 @@ impl ArchiveWriter {
 
     pub fn put_final(&self, proof: &Proof, bundle: Option<&[u8]>) -> Result<(), DiskError> {
         bundle.iter().try_for_each(|bundle| self.put_block(&proof.header, bundle))?;
-        self.0.put_final(proof.header.number, bundle.map_or(ALONE, |_| WHOLE), Some(proof))
+        self.0.put_final(proof.header.number, bundle.is_some(), Some(proof))
     }
 }

@@ -57,7 +57,7 @@ pub fn keep_only(validators: &Validators, kept: &[Proof]) {
     (info.finalized, info.included) = (tip, tip);
 }
 
-async fn settles_with(gateway: &Gateway, lost: u64) {
+pub async fn settles_with(gateway: &Gateway, lost: u64) {
     let lost = format!("archive_lost_blocks {lost}\n");
     until(async || {
         let answer = gateway.http.get(format!("{}/metrics", gateway.url)).send().await.ok()?;

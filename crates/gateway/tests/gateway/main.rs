@@ -4,6 +4,7 @@ mod answers;
 mod archives;
 mod disks;
 mod endings;
+mod followers;
 mod gaps;
 mod health;
 mod key_changes;

@@ -1,13 +1,14 @@
 //! A chain's server-sent events.
 //!
 //! An event's id is its block's number, which is the same at every server and after any restart.
-//! The stream reads final blocks one by one as the client takes them, so it misses none, and a
-//! slow client costs no memory.
+//! The stream reads final blocks as the client takes them, so it misses none, and a slow client
+//! costs no more memory than one run of them.
 
 use super::{Hint, Path, Permit, Query, Site, Subject, routes::Since};
 use crate::{
     Code, Problem,
     history::FinalBlock,
+    runs::with_runs,
     wire::{BlockStatus, Stage, UNBUFFERED},
 };
 use axum::{
@@ -24,7 +25,11 @@ use futures::{Stream, StreamExt, stream};
 use lattice_protocol::{ChainName, Proof};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -40,8 +45,9 @@ pub(super) struct Options {
     /// Start after this block number, unless `Last-Event-ID` says otherwise. By default the
     /// stream starts with the newest final block.
     after: Option<u64>,
-    /// Also send the other stages, in events without ids. Those are not replayed.
-    // It shows a block's progress before it is final. It is off because those events can be missed,
+    /// Also send the other stages, in events without ids. Those are not replayed, and the stream ends if
+    /// its reader is too slow for them.
+    // It shows a block's progress before it is final. It is off because those events are missed between streams,
     // while the plain stream has every final block once. Turn it on for a display, and not to decide
     // anything. Nothing was measured, and no journal entry covers it.
     stages: Option<bool>,
@@ -97,33 +103,74 @@ pub(super) async fn chain_events(
         }
     }
     let stages = match options.stages {
-        Some(true) => site.reads.stages(&name),
+        Some(true) => {
+            let missed = Event::default().comment("this reader has missed some stages");
+            let stages = site.reads.stages(&name).map(|status| Some(event(status, None)));
+            stages.chain(stream::iter([Some(missed), None])).boxed()
+        }
         _ => stream::empty().boxed(),
     };
     let rules = if options.rules {
-        schedules(site.clone(), name.clone()).boxed()
+        driven(schedules(site.clone(), name.clone())).map(Some).boxed()
     } else {
         stream::empty().boxed()
     };
     // An id without data is no event. It makes an EventSource that has had no block yet resume here.
     let start = (after.is_none() && is_event_source(&headers))
         .then(|| Event::default().id((next - 1).to_string()));
-    let finals = stream::unfold((site, name, next), move |(site, name, number)| async move {
-        // Proofs are to verify everywhere and for good, and a later stage must not follow `final`.
-        let is_plain = !options.proofs && options.stages != Some(true);
-        let (header, proof) = tokio::select! {
-            biased;
-            quick = site.reads.quick_proof(Subject::Number(&name, number)), if is_plain => (quick.header, None),
-            block = final_block(&site, &name, number, since) => block.map(|it| (it.header, it.proof))?,
-        };
-        let event =
-            event(BlockStatus::new(&header, Stage::Final), proof.filter(|_| options.proofs));
-        Some((Some(event.id(number.to_string())), (site, name, number + 1)))
+    // Proofs are to verify everywhere and for good, and a later stage must not follow `final`.
+    let is_plain = !options.proofs && options.stages != Some(true);
+    let finals = finals(site, (name, next), since, is_plain).map(move |block| {
+        let FinalBlock { header, proof, .. } = block?;
+        let proof = proof.filter(|_| options.proofs);
+        Some(event(BlockStatus::new(&header, Stage::Final), proof).id(header.number.to_string()))
     });
-    let stages = stream::select(stages.map(|status| event(status, None)), rules).map(Some);
-    let both = stream::select(finals.chain(stream::iter([None])), stages);
-    let until_finals_end = both.scan((), |(), event| std::future::ready(event));
-    Ok(event_stream(permit, stream::iter(start).chain(until_finals_end)))
+    let all =
+        stream::select(driven(finals).chain(stream::iter([None])), stream::select(stages, rules));
+    let until_one_ends = all.scan((), |(), event| std::future::ready(event));
+    Ok(event_stream(permit, stream::iter(start).chain(until_one_ends)))
+}
+
+/// Has a task poll `reads`. A body is not polled while its client takes nothing, and a read that stood
+/// still so would keep its turn from all other readers.
+fn driven<T: Send + 'static>(
+    reads: impl Stream<Item = T> + Send + 'static,
+) -> impl Stream<Item = T> {
+    let (sender, mut items) = mpsc::channel(1);
+    let task = JoinSet::from_iter([async move {
+        let mut reads = std::pin::pin!(reads);
+        while let Ok(room) = sender.reserve().await
+            && let Some(item) = reads.next().await
+        {
+            room.send(item);
+        }
+    }]);
+    stream::poll_fn(move |context| {
+        let _ends_with_the_stream = &task;
+        items.poll_recv(context)
+    })
+}
+
+/// `None` for a block that cannot be given. A quick proof is enough if the stream `is_plain`.
+fn finals(
+    site: Site,
+    (name, first): (ChainName, u64),
+    since: Since,
+    is_plain: bool,
+) -> impl Stream<Item = Option<FinalBlock>> {
+    let of = (site.clone(), name.clone());
+    let single = move |((site, name), number): ((Site, ChainName), u64)| async move {
+        tokio::select! {
+            biased;
+            quick = site.reads.quick_proof(Subject::Number(&name, number)), if is_plain => {
+                Some(FinalBlock::new(quick.header, None))
+            }
+            block = final_block(&site, &name, number, since) => block,
+        }
+    };
+    let singles =
+        move |next| stream::iter(std::iter::repeat(of.clone()).zip(next..=u64::MAX)).then(single);
+    with_runs(first, singles, move |next| site.run((&name, next), since, Some))
 }
 
 /// Each gives the whole schedule, so a client that resumes has missed nothing that still matters.

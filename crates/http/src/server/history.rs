@@ -11,19 +11,29 @@ use super::{
 use crate::{
     Code, Problem,
     history::{FinalBlock, HistoryPage, PAGE_BLOCKS},
+    runs::{Run, with_runs},
 };
 use axum::{Extension, extract::State, response::Response};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, channel::mpsc, stream};
 use lattice_protocol::{ChainName, Proof};
 use serde::Deserialize;
-use std::{future::ready, num::NonZeroU64, time::Duration};
-use tokio::{task::spawn_blocking, time::sleep};
+use std::{
+    future::{pending, ready},
+    num::NonZeroU64,
+    time::Duration,
+};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 use utoipa::IntoParams;
 
 /// A page takes no further block once it has this much JSON.
 const PAGE_BYTES: usize = 4 << 20;
 /// Nor after this long from its first block.
 const PAGE_TIME: Duration = Duration::from_secs(1);
+/// The first block may take this long.
+const FIRST_TIME: Duration = Duration::from_secs(60);
 const PROOFS_AT_ONCE: usize = 8;
 /// Half of a validator's places for rebuilding large bundles.
 const BUNDLES_AT_ONCE: usize = 4;
@@ -66,12 +76,20 @@ pub(super) async fn history(
         }
         proof => site.with_header((name, first), since, proof).await?,
     };
-    let later = stream::iter(first..last).map(|before| async move {
-        let proof = site.reads.poll_final_block(name, before + 1, Duration::ZERO).await;
-        site.with_header((name, before + 1), since, proof).await
-    });
+    let single = |number| async move {
+        let proof = site.reads.poll_final_block(name, number, Duration::ZERO).await;
+        site.with_header((name, number), since, proof).await
+    };
+    let singles = |next| stream::iter(next..=last).map(single).buffered(PROOFS_AT_ONCE);
+    // A run is worth its cost only for more than the singles that come at once.
+    let run = |next: u64| {
+        let is_long = last.saturating_sub(next) >= PROOFS_AT_ONCE as u64;
+        is_long.then(|| site.run((name, next), since, Ok))?
+    };
+    let later =
+        with_runs(first.saturating_add(1), singles, run).take(last.saturating_sub(first) as usize);
     let paid = |block| ready(meter.as_ref().map_or(Ok(()), |it| it.count()).map(|()| block));
-    let blocks = stream::iter([Ok(start)]).chain(later.buffered(PROOFS_AT_ONCE).and_then(paid));
+    let blocks = stream::iter([Ok(start)]).chain(later.and_then(paid));
     let (seats, room) = (site.limits.waits.take(PROOFS_AT_ONCE)?, site.limits.downloads.take(0)?);
     let page = seats.hold(room.hold(fill(site, blocks.boxed(), bundles, &room))).await???;
     // Hand-ins share this thread, and must not wait for megabytes of hex.
@@ -87,16 +105,37 @@ async fn fill(
     bundles: bool,
     room: &Permit,
 ) -> Result<HistoryPage, Problem> {
-    let mut bytes = 0;
-    let fitting = blocks.try_take_while(move |block| {
-        if bytes >= PAGE_BYTES {
-            return ready(Ok(false));
+    let (sender, fitting) = mpsc::unbounded();
+    // Proofs are read on while bundles are waited for. A read that is begun and not polled would keep
+    // its turn, and those for whom the page waits may be in line behind it.
+    let finding = async move {
+        let (mut blocks, mut bytes) = (Box::pin(blocks), 0);
+        while bytes < PAGE_BYTES
+            && let Some(block) = blocks.next().await
+        {
+            let block = block.and_then(|block| {
+                let hex = usize::from(bundles) * 2 * block.header.bundle_bytes as usize;
+                let size = to_json(&block).len() + hex;
+                bytes += size;
+                room.grow(size).map(|()| block)
+            });
+            let is_last = block.is_err();
+            if sender.unbounded_send(block).is_err() || is_last {
+                break;
+            }
         }
-        let size =
-            to_json(block).len() + usize::from(bundles) * 2 * block.header.bundle_bytes as usize;
-        bytes += size;
-        ready(room.grow(size).map(|()| true))
-    });
+    };
+    tokio::select! {
+        never = finding.then(|()| pending()) => never,
+        page = gather(site, fitting, bundles) => page,
+    }
+}
+
+async fn gather(
+    site: &Site,
+    fitting: impl Stream<Item = Result<FinalBlock, Problem>> + Send,
+    bundles: bool,
+) -> Result<HistoryPage, Problem> {
     let whole = fitting.map(|block| async move {
         let mut block = block?;
         if bundles {
@@ -105,7 +144,8 @@ async fn fill(
         Ok::<_, Problem>(block)
     });
     let mut whole = whole.buffered(BUNDLES_AT_ONCE).boxed();
-    let mut blocks = Vec::from_iter(whole.try_next().await?);
+    let late = |_| Code::TimedOut.because("the page's first bundle has not come");
+    let mut blocks = Vec::from_iter(timeout(FIRST_TIME, whole.try_next()).await.map_err(late)??);
     let mut rest = whole.take_until(Box::pin(sleep(PAGE_TIME)));
     while let Some(Ok(block)) = rest.next().await {
         blocks.push(block);
@@ -113,7 +153,23 @@ async fn fill(
     Ok(HistoryPage { next: blocks.last().map(|block| block.header.number), blocks })
 }
 
+fn proven(since: Since, proof: Proof) -> FinalBlock {
+    FinalBlock::new(proof.header.clone(), Some(since.trim(proof).0))
+}
+
 impl Site {
+    /// [`Reads::final_run`](super::Reads::final_run), with each block made into an `item`.
+    pub(super) fn run<T: 'static>(
+        &self,
+        (name, first): (&ChainName, u64),
+        since: Since,
+        item: fn(FinalBlock) -> T,
+    ) -> Option<Run<T>> {
+        let each = move |proof| item(proven(since, proof));
+        let proofs = self.reads.final_run(name, first)?;
+        Some(proofs.map(move |all| all.into_iter().map(each).collect()).boxed())
+    }
+
     /// The final block whose `proof` was asked for. An archive may have it without one.
     pub(super) async fn with_header(
         &self,
@@ -122,7 +178,7 @@ impl Site {
         proof: Result<Proof, Problem>,
     ) -> Result<FinalBlock, Problem> {
         match proof {
-            Ok(proof) => Ok(FinalBlock::new(proof.header.clone(), Some(since.trim(proof).0))),
+            Ok(proof) => Ok(proven(since, proof)),
             Err(gone) if gone.code == Code::Expired => {
                 Ok(FinalBlock::new(self.reads.kept_header(name, number).await?.ok_or(gone)?, None))
             }

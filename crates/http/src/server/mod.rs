@@ -16,6 +16,8 @@ mod public;
 mod rate;
 mod routes;
 mod serve;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod unparsed;
 mod words;

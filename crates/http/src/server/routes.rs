@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     Code, Problem, only_final,
+    runs::Run,
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
 };
 use async_trait::async_trait;
@@ -69,7 +70,7 @@ pub trait Reads: Send + Sync + 'static {
     async fn schedule(&self, name: &ChainName) -> Result<Vec<RulesInfo>, Problem> {
         Ok(self.chain(name).await?.schedule)
     }
-    /// By default, those of the next block to be included.
+    /// Those with this `hash`, or else those of this block: by default the next to be included.
     async fn rules(
         &self,
         name: &ChainName,
@@ -92,6 +93,10 @@ pub trait Reads: Send + Sync + 'static {
     ) -> Result<Proof, Problem> {
         self.final_block(name, number, wait).await
     }
+    /// The proofs of some final blocks from `first` on, if that is quicker than asking for each.
+    fn final_run(&self, _: &ChainName, _first: u64) -> Option<Run<Proof>> {
+        None
+    }
     /// The header of a final block whose proof has expired, if the server keeps an archive with it.
     async fn kept_header(&self, _: &ChainName, _number: u64) -> Result<Option<Header>, Problem> {
         Ok(None)
@@ -106,7 +111,7 @@ pub trait Reads: Send + Sync + 'static {
     async fn refresh(&self, _: Subject<'_>) -> Result<bool, Problem> {
         Ok(false)
     }
-    /// The chain's blocks as they reach stages other than final. It may miss some.
+    /// The chain's blocks as they reach stages other than final. It ends once it has missed one.
     fn stages(&self, name: &ChainName) -> BoxStream<'static, BlockStatus>;
     async fn status(&self) -> NodeStatus;
     /// Why it cannot serve now, if it cannot.
@@ -335,9 +340,9 @@ struct Until {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct At {
-    /// A block that is not final yet; by default the next to be included.
+    /// A block that is not final yet, or any block of an archive; by default the next to be included.
     number: Option<u64>,
-    /// The rules that the block names, if it was signed before an upgrade.
+    /// The rules with this hash, as a header or the schedule names them. No others are given.
     hash: Option<Digest>,
 }
 

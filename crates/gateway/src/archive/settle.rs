@@ -1,0 +1,104 @@
+//! Deciding on blocks whose proofs the validators no longer have.
+
+use super::{Archive, OFFERED, ledger::Look};
+use crate::folder::DiskError;
+use lattice_protocol::{Header, Proof, ValidatorSet};
+use std::{fs, ops::Range};
+
+impl Archive {
+    /// For blocks whose proofs have `expired`. Those that were in the gateway's queue are here, and
+    /// each is final if its child is. The others are lost.
+    pub(super) fn settle(
+        &self,
+        network: &ValidatorSet,
+        expired: Range<u64>,
+    ) -> Result<(), DiskError> {
+        let look = self.ledger.look();
+        let mut reached = match self.by_number(network, expired.end)? {
+            Some(kept) => self.imply(network, kept.header, expired.start)?,
+            None => expired.end,
+        };
+        let proven = &self.ledger.lone() | &self.ledger.doubted();
+        for number in proven.into_iter().flatten().rev() {
+            if (expired.start..reached).contains(&number)
+                && let Some(proof) = self.proof(network, number)?
+            {
+                if self.bundle(network, proof.ruling.block)?.is_some() {
+                    self.put_final(number, true, Some(&proof))?;
+                }
+                reached = self.imply(network, proof.header, expired.start)?;
+            }
+        }
+        self.give_up(expired, look)
+    }
+
+    /// An empty mount point shows nothing of what the archive has.
+    pub(super) fn give_up(&self, missed: Range<u64>, look: Look) -> Result<(), DiskError> {
+        self.is_in_place()?;
+        for lost in self.ledger.give_up(missed, look) {
+            let (first, last) = (lost.start, lost.end - 1);
+            tracing::error!(first, last, "the archive lacks blocks that have expired");
+        }
+        Ok(())
+    }
+
+    /// Marks a final block's ancestors that are here, down to `least`. Gives the lowest that it reached.
+    pub(super) fn imply(
+        &self,
+        network: &ValidatorSet,
+        mut block: Header,
+        least: u64,
+    ) -> Result<u64, DiskError> {
+        while block.number > least
+            && let Some((parent, _)) = self.block(block.parent)?
+        {
+            let (number, has_bundle) =
+                (parent.number, self.bundle(network, block.parent)?.is_some());
+            let path = self.final_path(number, OFFERED);
+            let offered =
+                self.read(&path)?.and_then(|it| serde_json::from_slice::<Proof>(&it).ok());
+            let proof =
+                offered.filter(|it| it.header == parent && self.is_proof(network, number, it));
+            self.put_final(number, has_bundle, proof.as_ref())?;
+            _ = fs::remove_file(path);
+            block = parent;
+        }
+        Ok(block.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::ALONE, *};
+    use lattice_relay::testing::{Net, chain};
+
+    /// Bug 2820. A pipe holds the filler in a read until the import has ended.
+    #[test]
+    fn a_block_is_not_given_up_beside_the_import_that_proves_it() {
+        let (mut net, root) = (Net::new(4, 1), tempfile::tempdir().unwrap());
+        net.step(&net.commitments_due());
+        let [first, second, tip] = [(); 3].map(|()| {
+            let serial = net.include(&chain(0));
+            let ruled = net.approve(serial);
+            net.proof(&ruled, 0)
+        });
+        let network = &*net.validator_set;
+        let open = |path| Archive::open(&root.path().join(path), network, &chain(0)).unwrap();
+        let (archive, source) = (open("own"), open("import"));
+        archive.put_final(3, true, Some(&tip)).unwrap();
+        source.put_block(&first.header, &[]).unwrap();
+        source.put_final(2, false, Some(&second)).unwrap();
+        let pipe = archive.final_path(1, ALONE);
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        archive.ledger.note_lone(1);
+        std::thread::scope(|scope| {
+            scope.spawn(|| archive.settle(network, 1..3).unwrap());
+            let _held = fs::File::options().write(true).open(&pipe).unwrap();
+            archive.import(&source.root, network).unwrap();
+            fs::remove_file(&pipe).unwrap();
+        });
+        let gaps = archive.ledger.open(3);
+        gaps.into_iter().for_each(|gap| archive.settle(network, gap).unwrap());
+        assert_eq!(archive.by_number(network, 1).unwrap().map(|it| it.header), Some(first.header));
+    }
+}
