@@ -86,7 +86,7 @@ impl Archive {
                     header = parent;
                 }
                 // A reader who asks by id could not tell which number to fetch again.
-                if self.block(header.id())?.is_none() {
+                if matches!(self.block(header.id()), Ok(None)) {
                     self.fetch_again(number, &self.block_path(header.id()));
                 }
                 return Ok(Some(Kept { header, proof: (above == number).then_some(witness) }));

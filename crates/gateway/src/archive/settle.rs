@@ -23,6 +23,7 @@ impl Archive {
             if (expired.start..reached).contains(&number)
                 && let Some(proof) = self.proof(network, number)?
             {
+                self.adopt(network, number, proof.ruling.block)?;
                 if self.bundle(network, proof.ruling.block)?.is_some() {
                     self.put_final(number, true, Some(&proof))?;
                 }
@@ -49,9 +50,9 @@ impl Archive {
         mut block: Header,
         least: u64,
     ) -> Result<u64, DiskError> {
-        while block.number > least
-            && let Some((parent, _)) = self.block(block.parent)?
-        {
+        while block.number > least {
+            self.adopt(network, block.number - 1, block.parent)?;
+            let Some((parent, _)) = self.block(block.parent)? else { break };
             let (number, has_bundle) =
                 (parent.number, self.bundle(network, block.parent)?.is_some());
             let path = self.final_path(number, OFFERED);

@@ -1,14 +1,13 @@
 //! Filling a follower's archive from another's, a page at a time. It takes only what verifies.
 
-use super::{Archive, OFFERED};
-use crate::{Gateway, folder::DiskError};
+use super::Archive;
+use crate::Gateway;
 use futures::{StreamExt, TryStreamExt, stream};
-use lattice_client::{Error, blocking, describes};
+use lattice_client::{Error, blocking};
 use lattice_http::{
     Code, Problem,
-    history::{FinalBlock, HistoryPage, PAGE_BLOCKS},
+    history::{HistoryPage, PAGE_BLOCKS},
 };
-use lattice_protocol::ValidatorSet;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::de::DeserializeOwned;
@@ -29,47 +28,19 @@ const RETRY: Duration = Duration::from_secs(1);
 const STEP_PAUSE: Duration = Duration::from_millis(50);
 const HOUR: Duration = Duration::from_secs(3600);
 
-impl Archive {
-    /// `None` if it is not what it claims. A block without a proof counts once its child has named it. So does
-    /// one of an earlier epoch, whose keys can prove anything.
-    fn take(
-        &self,
-        network: &ValidatorSet,
-        number: u64,
-        block: FinalBlock,
-    ) -> Result<Option<()>, DiskError> {
-        let FinalBlock { header, proof, bundle, .. } = block;
-        if (&header.chain, header.number) != (&self.chain, number)
-            || proof
-                .as_ref()
-                .is_some_and(|it| it.header != header || !self.is_proof(network, number, it))
-            || !describes(network, &header, &bundle)
-        {
-            return Ok(None);
-        }
-        self.put_block(&header, &bundle)?;
-        match proof {
-            Some(proof) if proof.genesis == network.hash() => {
-                self.put_final(number, true, Some(&proof))?
-            }
-            Some(proof) => {
-                let json = serde_json::to_vec(&proof).expect("a proof is plain data");
-                self.write(&self.final_path(number, OFFERED), &json)?;
-            }
-            None => {}
-        }
-        Ok(Some(()))
-    }
-}
-
 /// What one pass over the source has found.
 #[derive(Default)]
 struct Pass {
     /// It has given these, or said that it never will.
     exhausted: RangeSet<u64>,
     taken: u64,
+    has_headers: bool,
     /// The blocks that it may give later, and why it has not given the last of them.
     passed_over: (u64, Option<Problem>),
+}
+
+fn without(all: &RangeSet<u64>, others: &RangeSet<u64>) -> RangeSet<u64> {
+    all.iter().flat_map(|range| others.gaps(range)).collect()
 }
 
 /// Whether it tells nothing of what was asked for.
@@ -120,14 +91,15 @@ impl Gateway {
         loop {
             sleep(RETRY).await;
             let lost = archive.ledger.lost();
-            let new =
-                RangeSet::from_iter(lost.iter().flat_map(|it| Vec::from_iter(asked.gaps(it))));
+            // One that has come since may be lost anew.
+            asked = without(&asked, &without(&archive.ledger.whole(), &lost));
+            let new = without(&lost, &asked);
             if !new.is_empty() {
                 self.copy(archive, source, &new).await;
-                (asked, pause, last) = (lost, 10 * RETRY, Instant::now());
+                (asked, pause, last) = (&asked | &new, 10 * RETRY, Instant::now());
             } else if !lost.is_empty() && last.elapsed() >= pause {
                 self.copy(archive, source, &lost).await;
-                (asked, pause, last) = (lost, HOUR.min(2 * pause), Instant::now());
+                (pause, last) = (HOUR.min(2 * pause), Instant::now());
             }
         }
     }
@@ -139,14 +111,29 @@ impl Gateway {
         let (pages, pass) = (stream::iter(Vec::from_iter(pages)).map(Ok), Mutex::default());
         let end =
             pages.try_for_each_concurrent(PAGES_AT_ONCE, |it| self.copy_range(it, &pass)).await;
-        let Pass { exhausted, taken, passed_over: (passed_over, why) } = pass.into_inner();
-        archive.ledger.note_copy(exhausted, taken > 0);
+        let Pass { exhausted, taken, has_headers, passed_over: (passed_over, why) } =
+            pass.into_inner();
+        archive.ledger.note_copy(exhausted, taken > 0 || has_headers);
         match end.err().or(why) {
             None => tracing::info!(source, "the archive has all that its source can give"),
             Some(problem) => {
                 tracing::warn!(source, taken, passed_over, %problem, "the source will be asked again")
             }
         }
+    }
+
+    /// For a block whose bundle is not to be had, since its header may be all that proves its ancestors.
+    /// Returns whether there was one to take.
+    async fn copy_header(&self, number: u64) -> Result<bool, Problem> {
+        let page =
+            self.at_source::<HistoryPage>(&format!("history?after={}&count=1", number - 1)).await;
+        let Some(block) = page.ok().and_then(|it| it.blocks.into_iter().next()) else {
+            return Ok(false);
+        };
+        Ok(self
+            .in_archive(move |it, network| it.take(network, number, (block, false)))
+            .await?
+            .is_some())
     }
 
     /// Fails only if the source is silent, or the archive's own disk fails.
@@ -178,11 +165,14 @@ impl Gateway {
                     Vec::new()
                 }
             };
+            if blocks.is_empty() && self.copy_header(start).await? {
+                pass.lock().has_headers = true;
+            }
             let numbered = Vec::from_iter((start..end).zip(blocks));
             start += numbered.len().max(1) as u64;
             let take = |(number, block)| async move {
                 if self
-                    .in_archive(move |it, network| it.take(network, number, block))
+                    .in_archive(move |it, network| it.take(network, number, (block, true)))
                     .await?
                     .is_none()
                 {

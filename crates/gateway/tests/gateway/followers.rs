@@ -103,18 +103,49 @@ async fn a_standbys_events_come_by_pages() {
     assert_eq!(Vec::from_iter(ids), Vec::from_iter(proofs.iter().map(|it| it.ruling.block)));
 }
 
-/// A source with the three blocks, which says `first` in the place of the first while that is set.
-async fn source(proofs: &[Proof], first: Arc<Mutex<Option<Code>>>) -> String {
-    let (listener, mut all) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), page(proofs));
-    all.blocks.iter_mut().zip(["a", "b", "c"]).for_each(|(it, bundle)| it.bundle = bundle.into());
+fn with_bundles(proofs: &[Proof]) -> Vec<FinalBlock> {
+    let with = |(block, bundle): (_, &'static str)| FinalBlock { bundle: bundle.into(), ..block };
+    page(proofs).blocks.into_iter().zip(["a", "b", "c"]).map(with).collect()
+}
+
+/// A source of these blocks. While `fault` is set, it says that in the place of the bundle of block `bad`,
+/// and for block 1 also of the header.
+async fn source(blocks: Vec<FinalBlock>, bad: u64, fault: Arc<Mutex<Option<Code>>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let answer = async move |Query(query): Query<BTreeMap<String, String>>| {
         let after: usize = query.get("after").map_or(0, |it| it.parse().unwrap());
-        let page = HistoryPage { blocks: all.blocks[after..].to_vec(), next: None };
-        first.lock().filter(|_| after == 0).and_then(no).unwrap_or(Json(page).into_response())
+        let fault = fault.lock().filter(|_| bad == 1 || query.contains_key("bundles"));
+        let is_sound = |it: &FinalBlock| fault.is_none() || it.header.number != bad;
+        let blocks = Vec::from_iter(blocks[after..].iter().cloned().take_while(is_sound));
+        let refusal = fault.filter(|_| blocks.is_empty()).and_then(no);
+        refusal.unwrap_or(Json(HistoryPage { blocks, next: None }).into_response())
     };
     tokio::spawn(lattice_http::server::serve(listener, Router::new().fallback(answer)));
     url
+}
+
+/// Bugs 4012 and 4322. Only the tip has a proof, and the source has made up a rival of the first block.
+#[tokio::test]
+async fn a_sources_blocks_without_proofs_are_served_only_if_the_tip_leads_to_them() {
+    let (validators, _, _, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs[2..]);
+    let mut blocks = with_bundles(&proofs);
+    (blocks[0].proof, blocks[1].proof) = (None, None);
+    let mut forged = blocks.clone();
+    forged[0].header.cpu_ms = Some(5);
+    let play = async |blocks: Vec<FinalBlock>, bad, expected| {
+        let paths =
+            Vec::from_iter(blocks.iter().map(|it| format!("/v1/blocks/{}/bundle", it.header.id())));
+        let url = source(blocks, bad, Arc::new(Mutex::new(Some(Code::Expired)))).await;
+        let follower = follower(&validators, Some(url)).await;
+        settles_with(&follower, 1).await;
+        let status = async |path| {
+            until(async || Some(follower.get(path).await.0).filter(|it| *it != 503)).await
+        };
+        assert_eq!([status(&paths[0]).await, status(&paths[1]).await], expected);
+    };
+    tokio::join!(play(forged, 0, [410, 200]), play(blocks, 2, [200, 410]));
 }
 
 /// Bugs 4012 and 4026.
@@ -124,7 +155,8 @@ async fn a_sources_bad_file_is_passed_over_and_is_not_denied_until_the_source_de
     keep_only(&validators, &proofs[2..]);
     let play = async |later: Option<Code>, lost, status| {
         let first = Arc::new(Mutex::new(Some(Code::Unavailable)));
-        let follower = follower(&validators, Some(source(&proofs, first.clone()).await)).await;
+        let url = source(with_bundles(&proofs), 1, first.clone()).await;
+        let follower = follower(&validators, Some(url)).await;
         let statuses = async |number: usize| {
             let id = format!("/v1/blocks/{}", proofs[number - 1].ruling.block);
             let number = format!("/v1/chains/chain-0/final/{number}");
