@@ -44,8 +44,8 @@ def rules_go_by_their_hash(net: Net) -> bool:
         assert post(net, archiving, b"block %d" % number, "wait=final")["header"]["rules"] == hashes[-1]
         assert rules(net, archiving, f"number={number}") == modules[-1]
     assert len(set(modules)) == 3
-    files = [net.folder / "archive/rules" / it for it in hashes]
-    until("the files are mended", lambda: all(module in file.read_text() for module, file in zip(modules, files, strict=True)))
+    files = {net.folder / "archive/rules" / it: module for it, module in zip(hashes, modules, strict=True)}
+    until("the files are mended", lambda: all(module in file.read_text() for file, module in files.items()))
 
     for server in [*net.v, plain]:
         assert net.ask(server, "/v1/chains/a/final/3?wait_ms=20000")["status"] == 200
