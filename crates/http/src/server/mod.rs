@@ -6,6 +6,7 @@ mod anchors;
 mod body;
 mod events;
 mod extract;
+mod half_closed;
 mod history;
 mod letters;
 mod limits;

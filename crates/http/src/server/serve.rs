@@ -1,7 +1,9 @@
 //! Accepting connections, with a bound on their number, their buffers and their idle time.
 
 use super::{
-    Permit, Permits, Tls, events, public,
+    Permit, Permits, Tls, events,
+    half_closed::{Upload, may_half_close},
+    public,
     rate::{self, Rate},
     unparsed::{Counted, Filter, Owed},
 };
@@ -225,7 +227,8 @@ async fn converse(
         request.extensions_mut().insert(caller);
         request.extensions_mut().insert(Connection(permit.clone()));
         permit.renew();
-        let _answer = owed.begin();
+        let _answer = owed.begin(may_half_close(&request));
+        let request = request.map(|body| Upload(body, owed.clone()));
         Box::pin(routes.call(request).map_ok(|it| it.map(|body| Counted { body, _answer })))
     });
     let mut connection = http1::Builder::new()

@@ -22,6 +22,10 @@ struct Counts {
     is_unflushed: bool,
     /// Whether the last write had to wait.
     is_blocked: bool,
+    /// Whether the last request's client [may shut its side](super::half_closed) before the answer.
+    may_half_close: bool,
+    /// Whether it has, and hyper has not been told.
+    has_input_ended: bool,
 }
 
 /// The answers that routes owe on one connection.
@@ -32,10 +36,15 @@ pub(super) struct Owed(Arc<Mutex<Counts>>);
 pub(super) struct Answer(Owed);
 
 impl Owed {
-    pub fn begin(&self) -> Answer {
+    pub fn begin(&self, may_half_close: bool) -> Answer {
         let mut counts = self.0.lock();
+        counts.may_half_close = may_half_close;
         (counts.open, counts.is_unflushed) = (counts.open + 1, true);
         Answer(self.clone())
+    }
+
+    pub fn has_input_ended(&self) -> bool {
+        self.0.lock().has_input_ended
     }
 
     /// If so, the connection's task is woken when the socket has room.
@@ -62,7 +71,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for Filter<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let room = buffer.remaining();
+        std::task::ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let mut counts = self.owed.0.lock();
+        if room == buffer.remaining() && counts.may_half_close && counts.is_unflushed {
+            // The route runs in this task, and may be waiting for more of its body.
+            if !std::mem::replace(&mut counts.has_input_ended, true) {
+                context.waker().wake_by_ref();
+            }
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -98,6 +117,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Filter<S> {
         {
             let mut counts = self.owed.0.lock();
             counts.is_unflushed = counts.open > 0;
+            if !counts.is_unflushed && std::mem::take(&mut counts.has_input_ended) {
+                context.waker().wake_by_ref();
+            }
         }
         Pin::new(&mut self.stream).poll_flush(context)
     }
