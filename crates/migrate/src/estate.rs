@@ -9,8 +9,11 @@ use crate::{
 };
 use anyhow::Context;
 use lattice_files::{self as files, PUBLIC};
-use lattice_node::estate::{Reader, Record, Writer, final_key};
-use lattice_protocol::{ChainName, Proof, RulingKind, ValidatorSet};
+use lattice_node::{
+    api::RESTORING,
+    estate::{Reader, Record, Writer, final_key},
+};
+use lattice_protocol::{Proof, RulingKind, ValidatorSet};
 use lattice_relay::ProvenOffence;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -50,10 +53,13 @@ impl Bequest<'_> {
             serde_json::json!({"tips": BTreeMap::from_iter(tips), "offences": offences});
         files::replace(&data.join("inherited.json"), heirlooms.to_string().as_bytes(), PUBLIC)?;
 
-        let mut reverted = self.write_records(data, progress)?;
-        let estate = Reader::open(data)?.context("the estate is gone")?;
+        if !self.old.was_voting()? || self.old.path.join(RESTORING).try_exists()? {
+            files::replace(&data.join(RESTORING), b"", PUBLIC)?;
+        }
+        let estate = Writer::open(data)?;
+        let mut reverted = self.write_records(&estate, progress)?;
         for Proof { header, ruling, .. } in self.known.proven.values() {
-            let kept = estate.get(final_key(&header.chain, header.number))?;
+            let kept = estate.reader.get(final_key(&header.chain, header.number))?;
             let is_rival =
                 matches!(kept, Some(Record::Ruling(it)) if it.ruling.block != ruling.block);
             reverted.extend(is_rival.then(|| named(header)));
@@ -68,26 +74,22 @@ impl Bequest<'_> {
         self.closing.iter().chain(self.known.proofs.values()).filter(is_tip)
     }
 
-    fn write_records(&self, data: &Path, progress: &Progress) -> anyhow::Result<BTreeSet<Named>> {
+    fn write_records(
+        &self,
+        writer: &Writer,
+        progress: &Progress,
+    ) -> anyhow::Result<BTreeSet<Named>> {
         progress.say("copying the old proofs and chunks");
-        let (mut writer, mut count) = (Writer::new(data)?, 0_u64);
-        let (mut numbers, mut reverted) = (BTreeMap::<ChainName, Vec<u64>>::new(), BTreeSet::new());
+        let (mut count, mut reverted) = (0_u64, BTreeSet::new());
         let mut add = |record: Record| {
             count += 1;
             progress.count(|| format!("{count} proofs and chunks are copied"));
-            if let Record::Ruling(proof) = &record
-                && proof.ruling.kind == RulingKind::Final
-            {
-                numbers.entry(proof.header.chain.clone()).or_default().push(proof.header.number);
-            }
             anyhow::Ok(writer.add(&record)?)
         };
         let earlier = Reader::open(&self.old.path)?;
         earlier.iter().try_for_each(|reader| reader.all()?.try_for_each(&mut add))?;
         // Of two records with one key the later is found, and an orphan may have become final later.
-        let mut own_chains = BTreeSet::new();
         self.old.proofs(|proof| {
-            own_chains.insert(proof.header.chain.clone());
             match proof.ruling.kind {
                 RulingKind::Final if !self.successor.may_keep(&proof) => {
                     _ = reverted.insert(named(&proof.header))
@@ -105,15 +107,7 @@ impl Bequest<'_> {
             let chunk = self.old.chunk(&record);
             chunk.map_or(Ok(()), |(header, chunk)| add(Record::Chunk(header.into(), chunk)))
         })?;
-
-        let is_unbroken = |(chain, numbers): (&ChainName, &mut Vec<u64>)| {
-            numbers.sort_unstable();
-            numbers.is_sorted_by(|one, next| next - one <= 1)
-                && numbers.last() == self.successor.account.tips.get(chain).map(|tip| &tip.0)
-                && (numbers[0] == 1 || own_chains.contains(chain))
-        };
-        let is_whole = self.old.was_voting()? && earlier.is_none_or(|it| it.is_whole);
-        writer.finish(is_whole && numbers.iter_mut().all(is_unbroken))?;
+        writer.finish()?;
         Ok(reverted)
     }
 }

@@ -86,8 +86,9 @@ impl Home {
         let was_here =
             |it: Arc<ValidatorSet>| shared.join(Revivers(it).fingerprint().to_string()).exists();
         if old.revival().is_some() && old.predecessor().is_some_and(was_here) {
-            // The last run may have been killed just before it removed this.
+            // The last run may have been killed just after it wrote the configuration.
             if self.path.exists() && self.aside().exists() {
+                lattice_node::end_revival(&self.path)?;
                 fs::remove_file(self.aside())?;
             }
             let Config { genesis, data, .. } = self.config.clone();
@@ -105,7 +106,9 @@ impl Home {
         );
         let folder =
             DataFolder::open(&self.config.data, old.clone(), Some(keys.seed.identity().public()))?;
-        let own = folder.evidence(progress)?;
+        let mut own = folder.evidence(progress)?;
+        // A revival's chains are all in its genesis, even if it has never made a relay block.
+        old.revival().map_or(Ok(()), |whole| own.add(Item::Arrival(whole.into())))?;
         self.expect_no_successor(&old, &terms)?;
         ensure!(shared.is_dir(), "there is no folder {}", shared.display());
         self.leave(&old, shared)?;
@@ -242,13 +245,20 @@ impl Home {
         let spelled = within.map_or(absolute.clone(), Path::to_owned);
         let config =
             Config { genesis: name.into(), data: spelled, ..Config::as_spelled(&self.aside())? };
-        lattice_node::found_revived((&self.config.keys, &data), &identity, || {
-            let uncopied =
-                || format!("cannot copy {} to {}", folder.path.display(), data.display());
-            account.reverted.extend(bequest.write(&data, new, progress).with_context(uncopied)?);
-            files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)?;
-            Ok(config.save(&self.path)?)
-        })?;
+        lattice_node::found_revived(
+            (&self.config.keys, &data),
+            (&identity, &config),
+            &self.path,
+            || {
+                let uncopied =
+                    || format!("cannot copy {} to {}", folder.path.display(), data.display());
+                account
+                    .reverted
+                    .extend(bequest.write(&data, new, progress).with_context(uncopied)?);
+                files::replace(&genesis, new.genesis().to_json().as_bytes(), PUBLIC)
+                    .with_context(|| format!("cannot write {}", genesis.display()))
+            },
+        )?;
         fs::remove_file(self.aside())?;
         Ok(Joined { genesis, data, account: Some(account) })
     }

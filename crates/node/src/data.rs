@@ -54,7 +54,7 @@ pub struct History {
 /// A process runs one validator.
 static RUNNING: OnceLock<Arc<History>> = OnceLock::new();
 
-fn unless_displaced() -> std::io::Result<()> {
+pub(crate) fn unless_displaced() -> std::io::Result<()> {
     match RUNNING.get().is_some_and(|history| history.is_displaced()) {
         true => Err(std::io::Error::other("another disk has taken the data directory's place")),
         false => Ok(()),

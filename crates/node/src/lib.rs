@@ -33,4 +33,6 @@ pub use ports::listen_for_api;
 pub use process::{found, keep_disk_threads, run, run_as, stop_signal};
 pub use retirement::mark_of_retirement;
 pub use seams::{Parts, Seams};
-pub use successor::{found_revived, found_successor, note_of_endorsing, note_of_leaving};
+pub use successor::{
+    end_revival, found_revived, found_successor, note_of_endorsing, note_of_leaving,
+};

@@ -71,11 +71,25 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
     }
 }
 
-/// Keeps the clients of the last epoch and of the `peers` up with their moves, for as long as `state`
-/// gives any. To ask only after a failure would be too late once all have moved.
+/// Keeps the client of the `peers` up with their moves, for as long as `state` gives any. To ask only
+/// after a failure would be too late once all have moved.
+pub(crate) async fn follow_peers(
+    peers: Client,
+    state: impl Fn() -> Option<Arc<lattice_relay::State>>,
+) {
+    while let Some(all) = state().map(|it| Vec::from_iter(it.locations().values().cloned())) {
+        if !all.is_empty() {
+            let peers = peers.clone();
+            blocking(move || peers.note_locations(all)).await;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// The same for the client of an epoch before `own`.
 pub(crate) async fn follow_earlier(
     old: Client,
-    peers: Client,
+    own: Arc<ValidatorSet>,
     data: Option<PathBuf>,
     state: impl Fn() -> Option<Arc<lattice_relay::State>>,
 ) {
@@ -84,9 +98,8 @@ pub(crate) async fn follow_earlier(
         blocking(move || old.note_locations(read(&path))).await;
     }
     while let Some(state) = state() {
-        let (peers, has_retired) =
-            (peers.clone(), crate::courier::has_retired(peers.validator_set(), &state));
-        blocking(move || peers.note_locations(state.locations().values().cloned().collect())).await;
+        let has_retired = crate::courier::has_retired(&own, &state);
+        drop(state);
         if !has_retired {
             old.learn_locations().await;
         }

@@ -4,7 +4,7 @@
 //! votes (R11). So a note of that is kept beside the key.
 
 use crate::{Config, Identity, data::DataDir};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use lattice_files::{self as files, PUBLIC};
 use lattice_protocol::ValidatorSet;
 use std::{
@@ -14,6 +14,8 @@ use std::{
 
 /// Marks a data directory whose founding has begun. No validator has a configuration for it yet.
 const UNFINISHED: &str = "lattice-founding-unfinished";
+/// The same for a revival. No validator starts on a directory that has it.
+const REVIVING: &str = "lattice-revival-unfinished";
 
 /// Writes the genesis and `config` in `home`, and gives the configuration's path. It can be cut short
 /// anywhere and run again. A key that was founded before gets an empty directory, and starts fenced.
@@ -62,17 +64,48 @@ pub fn found_successor(
     Ok(path)
 }
 
-/// The same in the home that the validator has. `finish` adds to the new `data` directory, and writes
-/// the configuration last.
+/// The same in the home that the validator has, whose configuration belongs at `path`. `copy` fills the
+/// new `data` directory. That can fail or be cut short, so the key is noted only afterwards.
+///
+/// The configuration is written under another name, which the note gives, and is then renamed. No validator
+/// starts on the directory before that. So while that name exists the key has never voted, whatever has
+/// become of the directory.
 pub fn found_revived(
     (key, data): (&Path, &Path),
-    identity: &Identity,
-    finish: impl FnOnce() -> anyhow::Result<()>,
+    (identity, config): (&Identity, &Config),
+    path: &Path,
+    copy: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let directory = DataDir::lock_unused(data, UNFINISHED)?;
-    found_once(&note_of_founding(key, &identity.validator_set), false, &directory, data)?;
-    finish()?;
-    _ = fs::remove_file(data.join(UNFINISHED));
+    let (directory, epoch) = (DataDir::lock_unused(data, REVIVING)?, &identity.validator_set);
+    directory.clear_for(REVIVING)?;
+    // The repeat needs room for its notes, and may be given another directory.
+    copy().inspect_err(|_| _ = directory.clear_but(REVIVING))?;
+
+    let (note, name) = (note_of_founding(key, epoch), path.file_name().unwrap_or_default());
+    let staged = files::folder_of(path).canonicalize()?.join(name);
+    let staged = staged.with_added_extension(format!("founds-{:.16}", epoch.hash().to_string()));
+    let (text, is_noted) = (staged.as_os_str().as_encoded_bytes(), note.try_exists()?);
+    if is_noted && !(fs::read(&note)? == text && staged.try_exists()?) {
+        eprintln!("this key was founded before, so the validator starts fenced");
+        config.save(path)?;
+    } else {
+        crate::process::found_in(&directory, data)?;
+        config.save(&staged)?;
+        files::replace(&note, text, PUBLIC)
+            .with_context(|| format!("cannot write {}", note.display()))?;
+        fs::rename(&staged, path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    end_revival(path)
+}
+
+/// Lets the validator start whose configuration [`found_revived`] has written.
+pub fn end_revival(path: &Path) -> anyhow::Result<()> {
+    files::sync(files::folder_of(path))?;
+    let data = Config::load_with(path, |_| None)?.data;
+    if data.join(REVIVING).try_exists()? {
+        fs::remove_file(data.join(REVIVING))?;
+        files::sync(&data)?;
+    }
     Ok(())
 }
 
@@ -109,14 +142,20 @@ pub fn note_of_endorsing(key: &Path, epoch: &ValidatorSet) -> PathBuf {
     key.with_added_extension(format!("endorsed-{}", epoch.hash()))
 }
 
-/// Refuses an epoch that the key has left, and the predecessor's data directory, before anything is
-/// written there.
+/// Refuses an epoch that the key has left, the predecessor's data directory and an unfinished one,
+/// before anything is written there.
 pub(crate) fn check_apart(config: &Config, identity: &Identity) -> anyhow::Result<()> {
     let (own, key) = (&identity.validator_set, identity.keys.seed.identity().public());
     ensure!(
         !note_of_leaving(&config.keys, own).try_exists()?,
         "this key has left the epoch of that genesis for a successor. Run `lattice migrate join` to \
          its end, and start the validator with the configuration that it writes (see docs/upgrading.md)"
+    );
+    ensure!(
+        !config.data.join(REVIVING).exists(),
+        "`lattice migrate join` has not finished with {}. Run it to its end, and start the validator \
+         with the configuration that it writes (see docs/upgrading.md)",
+        config.data.display()
     );
     let mut earlier = own.genesis().follows.iter().map(|it| it.predecessor);
     ensure!(
@@ -127,3 +166,6 @@ pub(crate) fn check_apart(config: &Config, identity: &Identity) -> anyhow::Resul
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -44,6 +44,12 @@ impl Thresholds {
         self.two_thirds() - self.faulty()
     }
 
+    /// Whether any block that is owed has an honest holder among this many validators. All but
+    /// `data_chunks` may be liars, or may never have had a chunk (R3).
+    pub const fn includes_a_holder(self, validators: usize) -> bool {
+        validators > self.size - self.data_chunks()
+    }
+
     pub fn indices(self) -> std::ops::Range<ValidatorIndex> {
         0..self.size as ValidatorIndex
     }

@@ -1,132 +1,150 @@
 //! Reads of blocks from an epoch that was revived. Its validators are this epoch's, so each answers
 //! from its own [estate](crate::estate), and asks its peers for what that lacks.
 
-use super::Api;
-use crate::estate::{MOST_RECORD_BYTES, Reader, Record, chunk_key, final_key, ruling_key};
+mod peers;
+mod repair;
+mod standing;
+#[cfg(test)]
+mod tests;
+
+use super::{Api, problems};
+use crate::estate::{Key, List, Record, Writer, chunk_key, final_key, ruling_key};
 use axum::{extract::State, response::Response};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use lattice_client::{Client, blocking};
-use lattice_erasure::Code as Erasure;
 use lattice_http::{
     Code, Problem,
-    server::{Binary, Path, send},
+    server::{Binary, Path, Query, send},
 };
 use lattice_protocol::{
-    BlockId, ChainName, Change, Digest, Header, Proof, ValidatorIndex, ValidatorSet, decode, encode,
+    BlockId, ChainName, Change, Digest, Header, Proof, RulingKind, ValidatorIndex, encode,
 };
+use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use peers::{PEER_TIME, Peers, Question, Rebuilt};
+use standing::Standing;
 use std::{
-    collections::BTreeMap,
     path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-/// Peers that one read asks at once.
-const AT_ONCE: usize = 16;
-const PEER_TIME: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
 
-pub struct Estate {
-    peers: Client,
-    /// A disk that was lost since has none, and nor has one whose estate has had its life.
-    own: Mutex<Option<Arc<Reader>>>,
+/// Tells how old the revived epoch's blocks are.
+struct Age {
+    retention_ms: u64,
+    /// That epoch's last relay time.
+    stopped_ms: u64,
+    /// The attested time since the chains arrived. The time in which the network stood still is no age.
+    since_ms: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
-fn is_sound(network: &ValidatorSet, key: Digest, record: &Record) -> bool {
-    record.keys().contains(&key)
-        && match record {
-            Record::Ruling(proof) => proof.verify_in_its_epoch(network).is_ok(),
-            // The caller proves it, since the rebuilding needs that proof.
-            Record::Chunk(..) => true,
-        }
+impl Age {
+    /// Without its ruling, a block may be from the last moment.
+    fn is_within_its_day(&self, ruling: Option<&Proof>) -> bool {
+        let ruled = ruling.and_then(|it| it.finality_certificate.headers.first());
+        let before_ms = ruled.map_or(0, |it| self.stopped_ms.saturating_sub(it.time_ms));
+        before_ms.saturating_add((self.since_ms)()) <= self.retention_ms
+    }
+}
+
+pub struct Estate {
+    me: ValidatorIndex,
+    peers: Peers,
+    age: Age,
+    policy: lattice_policy::Config,
+    /// `None` until it has been opened, and once it has had its life.
+    own: Mutex<Option<Arc<Writer>>>,
+    standing: Mutex<Standing>,
+}
+
+pub enum Bundle {
+    Here(Bytes),
+    /// Its day is not over, and too few of its chunks are left.
+    Lost,
+    /// It has had its day, or nothing is known of it.
+    Absent,
 }
 
 impl Estate {
     /// `None` unless this epoch is a revival.
-    pub fn new(network: &Arc<ValidatorSet>, data: Option<&std::path::Path>) -> Option<Self> {
-        network.revival()?;
-        let own = data.map(Reader::open).transpose().unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot read the last epoch's proofs and chunks; peers are asked");
-            None
-        });
-        Some(Self { peers: Client::new(network.clone()), own: own.flatten().map(Arc::new).into() })
-    }
-
-    /// With whether a final block's proof that is not here is nowhere.
-    async fn own(&self, key: Digest) -> Result<(Option<Record>, bool), Problem> {
-        let Some(reader) = self.own.lock().clone() else { return Ok((None, false)) };
-        let read = blocking(move || reader.get(key).map(|record| (record, reader.is_whole)));
-        read.await.map_err(|error| Code::Unavailable.because(error))
-    }
-
-    /// A record that cannot be had is an error, and one that the peer denies is `None`.
-    async fn of_peer(&self, peer: ValidatorIndex, key: Digest) -> Result<Option<Record>, ()> {
-        let path = format!("/v1/change/estate/{key}");
-        let bytes = match self.peers.get_bytes(peer, &path, MOST_RECORD_BYTES, PEER_TIME).await {
-            Err(no) if no.code() == Some(Code::NoRecord) => return Ok(None),
-            bytes => bytes.map_err(drop)?,
+    pub fn of(validator: &Handle, peers: Client) -> Option<Arc<Self>> {
+        let (network, me, own) = (validator.validator_set(), validator.index(), validator.clone());
+        let opening = network.revival().and(network.opening())?;
+        let age = Age {
+            retention_ms: opening.awaited.as_ref()?.retention_ms,
+            stopped_ms: opening.time_ms,
+            since_ms: Box::new(move || own.state().settled_age_ms().unwrap_or(0)),
         };
-        let network = self.peers.validator_set().clone();
-        let read = move || decode(&bytes).ok().filter(|it| is_sound(&network, key, it));
-        blocking(read).await.map(Some).ok_or(())
+        let policy = crate::priority::policy(network, me);
+        Some(Self::new(me, Peers::over_http(peers), age, policy).into())
     }
 
-    /// Gives `take` each peer's record until it has enough. Short of that, this fails unless all have
-    /// answered or a quorum has none. Many may have lost their disks, so fewer could miss every holder.
-    async fn gather<T>(
-        &self,
-        key: Digest,
-        mut take: impl FnMut(Record) -> Option<T>,
-    ) -> Result<Option<T>, Problem> {
-        let thresholds = self.peers.validator_set().thresholds();
-        let mut order = Vec::from_iter(thresholds.indices());
-        order.shuffle(&mut rand::rng());
-        let mut answers =
-            stream::iter(order).map(|peer| self.of_peer(peer, key)).buffer_unordered(AT_ONCE);
-        let (mut answered, mut denials) = (0, 0);
-        while let Some(answer) = answers.next().await {
-            answered += usize::from(answer.is_ok());
-            denials += usize::from(matches!(answer, Ok(None)));
-            if let Some(enough) = answer.ok().flatten().and_then(&mut take) {
-                return Ok(Some(enough));
-            }
-        }
-        let silent = || {
-            Code::Unavailable
-                .because("the block may be from the last epoch, and too few validators answer")
-        };
-        (denials >= thresholds.quorum() || answered == thresholds.size())
-            .then_some(None)
-            .ok_or_else(silent)
+    fn new(me: ValidatorIndex, peers: Peers, age: Age, policy: lattice_policy::Config) -> Self {
+        let standing = Standing::new(peers.network.thresholds(), me).into();
+        Self { me, peers, age, policy, own: None.into(), standing }
     }
 
-    /// What `take` makes of a record. Unless the read is `thorough`, no peer is asked.
-    async fn find<T>(
+    /// About how many proofs and chunks this disk lacks. It is zero only once its peers' lists show that.
+    pub fn missing(&self) -> u64 {
+        let losses = self.own.lock().as_ref().map(|own| own.reader.index().losses);
+        losses.map_or(1, |losses| self.standing.lock().missing(losses))
+    }
+
+    /// Whether some are missing, and they are coming back.
+    pub fn is_restoring(&self) -> bool {
+        self.missing() > 0 && self.standing.lock().is_gaining()
+    }
+
+    async fn read<T: Send + 'static>(
         &self,
-        (key, thorough): (Digest, bool),
-        take: impl Fn(Record) -> Option<T>,
-    ) -> Result<Option<T>, Problem> {
-        match self.own(key).await {
-            Ok((Some(record), _)) => Ok(take(record)),
-            Ok((None, true)) => Ok(None),
-            _ if thorough => self.gather(key, take).await,
-            _ => Err(Code::Unavailable.because("the block may be from the last epoch")),
+        read: impl FnOnce(&crate::estate::Reader) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let unread = || Code::Unavailable.because("the last epoch's data has not been read yet");
+        let own = self.own.lock().clone().ok_or_else(unread)?;
+        blocking(move || read(&own.reader)).await.map_err(|error| Code::Unavailable.because(error))
+    }
+
+    /// From this disk alone, so `None` is no denial.
+    async fn here(&self, key: Key) -> Result<Option<Record>, Problem> {
+        self.read(move |own| own.get(key)).await
+    }
+
+    /// The same, if that settles the matter.
+    async fn known(&self, key: Key) -> Option<Option<Record>> {
+        // First, since repair may bring the record and end while the disk is read.
+        let is_nowhere = self.own.lock().is_some() && self.standing.lock().is_nowhere(key);
+        self.here(key).await.ok().filter(|found| found.is_some() || is_nowhere)
+    }
+
+    /// Unless the read is `thorough`, no peer is asked.
+    async fn find(&self, key: Key, thorough: bool) -> Result<Option<Record>, Problem> {
+        match self.known(key).await {
+            Some(found) => Ok(found),
+            None if thorough => self.peers.any(key).await,
+            None => Err(Code::Unavailable.because("the block may be from the last epoch")),
         }
     }
 
-    async fn proof(&self, key: Digest, thorough: bool) -> Result<Option<Proof>, Problem> {
-        let network = self.peers.validator_set();
-        let linked = |record| {
-            if let Record::Ruling(proof) = record { Some(network.linked(*proof)) } else { None }
-        };
-        self.find((key, thorough), linked).await
+    async fn proof(&self, key: Key, thorough: bool) -> Result<Option<Proof>, Problem> {
+        let Some(Record::Ruling(proof)) = self.find(key, thorough).await? else { return Ok(None) };
+        Ok(Some(self.peers.network.linked(*proof)))
     }
 
     pub async fn ruling(&self, id: BlockId, thorough: bool) -> Result<Option<Proof>, Problem> {
-        self.proof(ruling_key(id), thorough).await
+        match self.proof(ruling_key(id), thorough).await? {
+            // An orphan may have become final later, when the disk that has this was behind.
+            Some(end) if end.ruling.kind != RulingKind::Final => {
+                let key = final_key(&end.header.chain, end.header.number);
+                Ok(self
+                    .proof(key, thorough)
+                    .await?
+                    .filter(|it| it.ruling.block == id)
+                    .or(Some(end)))
+            }
+            found => Ok(found),
+        }
     }
 
     pub async fn final_block(
@@ -137,26 +155,39 @@ impl Estate {
         self.proof(final_key(name, number), true).await
     }
 
-    /// Of a block that was saved. Those whose disks were lost may be enough for a denial, so they ask their peers.
+    /// Of a block of which somebody has a chunk.
     pub async fn header(&self, id: BlockId, thorough: bool) -> Result<Option<Header>, Problem> {
-        let header =
-            |record| if let Record::Chunk(header, _) = record { Some(*header) } else { None };
-        self.find((chunk_key(id), thorough), header).await
+        Ok(self.find(chunk_key(id), thorough).await?.map(|it| it.header().clone()))
     }
 
-    pub async fn bundle(&self, id: BlockId) -> Result<Option<Bytes>, Problem> {
-        let thresholds = self.peers.validator_set().thresholds();
-        let (code, mut chunks) =
-            (Erasure::new(thresholds.size(), thresholds.data_chunks()), BTreeMap::new());
-        let take = |record| {
-            let Record::Chunk(header, chunk) = record else { return None };
-            let (root, length) = (header.chunk_root.0, header.bundle_bytes as usize);
-            chunks.extend(code.prove(&root, length, chunk).map(|it| (it.index, it)));
-            (chunks.len() == code.data_chunks()).then_some((root, length))
+    /// The same from this disk alone, so `None` is no denial.
+    pub async fn own_header(&self, id: BlockId) -> Option<Header> {
+        Some(self.here(chunk_key(id)).await.ok()??.header().clone())
+    }
+
+    pub async fn bundle(&self, id: BlockId) -> Result<Bundle, Problem> {
+        let rebuilt = match self.known(chunk_key(id)).await {
+            Some(None) => Rebuilt::TooFew(None),
+            _ => self.peers.rebuild(id, PEER_TIME).await?,
         };
-        let Some((root, length)) = self.gather(chunk_key(id), take).await? else { return Ok(None) };
-        let chunks = Vec::from_iter(chunks.into_values());
-        Ok(blocking(move || code.rebuild(&root, length, &chunks).ok()).await)
+        let has_a_chunk = match rebuilt {
+            Rebuilt::Bundle(bundle) => return Ok(Bundle::Here(bundle)),
+            Rebuilt::Bad => return Err(problems::missing(Missing::BadEncoding)),
+            Rebuilt::TooFew(shown) => shown.is_some(),
+        };
+        // If many disks were lost, denials do not show that it was never saved.
+        let ruling = self.ruling(id, true).await?;
+        let is_owed =
+            (has_a_chunk || ruling.is_some()) && self.age.is_within_its_day(ruling.as_ref());
+        Ok(if is_owed { Bundle::Lost } else { Bundle::Absent })
+    }
+}
+
+impl Api {
+    /// `None` unless this epoch is a revival, and still keeps its predecessor's data.
+    async fn ask_estate(&self, question: Question) -> Result<Option<Vec<u8>>, Problem> {
+        let Some(estate) = self.predecessor.kept_estate() else { return Ok(None) };
+        estate.read(move |own| question.answer(own)).await
     }
 }
 
@@ -168,19 +199,51 @@ pub async fn record(
     State(api): State<Arc<Api>>,
     Path(key): Path<Digest>,
 ) -> Result<Response, Problem> {
-    let found = match &api.predecessor.estate {
-        Some(estate) => estate.own(key).await?.0,
-        None => None,
-    };
-    send(
-        &api.limits,
-        encode(&found.ok_or(Code::NoRecord.because("it is not on this disk"))?).into(),
-    )
+    let found = api.ask_estate(Question::Record(key.into())).await?;
+    send(&api.limits, found.ok_or(Code::NoRecord.because("it is not on this disk"))?.into())
 }
 
-/// Brings the closing to the relay chain, on which every chain arrives. Once the estate has had its
-/// life, this frees the disk of it.
-pub async fn run(api: Weak<Api>, data: Option<PathBuf>) {
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Listing {
+    /// Give a page of this list's keys.
+    #[param(value_type = Option<u16>)]
+    list: Option<List>,
+    /// The last key of the page before.
+    after: Option<Digest>,
+}
+
+/// The count and the sum of the keys in each list of those proofs and chunks, in borsh. Only peers need it.
+#[utoipa::path(get, path = "/v1/change/estate", params(Listing),
+    responses((status = 200, description = "The lists, or the keys", body = Binary,
+        content_type = "application/octet-stream")))]
+pub async fn lists(
+    State(api): State<Arc<Api>>,
+    Query(Listing { list, after }): Query<Listing>,
+) -> Result<Response, Problem> {
+    let page = |list| Question::Page(list, after.map(Key::from).unwrap_or_default());
+    let found = api.ask_estate(list.map_or(Question::Summary, page)).await?;
+    send(&api.limits, found.unwrap_or_else(|| encode(&Vec::<Key>::new())).into())
+}
+
+/// Keeps the estate whole until it has had its life, and then frees the disk of it.
+pub async fn run(api: Weak<Api>, estate: Arc<Estate>, data: Option<PathBuf>) {
+    let Some(data) = data else {
+        until_over(api).await;
+        return;
+    };
+    let is_over = tokio::select! {
+        never = estate.tend(&data) => match never {},
+        is_over = until_over(api) => is_over,
+    };
+    if is_over {
+        *estate.own.lock() = None;
+        blocking(move || _ = std::fs::remove_dir_all(data.join(crate::estate::FOLDER))).await;
+    }
+}
+
+/// Brings the closing to the relay chain, on which every chain arrives. False if the validator stops first.
+async fn until_over(api: Weak<Api>) -> bool {
     while let Some(api) = api.upgrade() {
         let (validator, predecessor) = (&api.validator, &api.predecessor);
         if let Some(arrival) =
@@ -188,11 +251,10 @@ pub async fn run(api: Weak<Api>, data: Option<PathBuf>) {
         {
             validator.consensus().offer(Change::Arrival(arrival).into());
         } else if predecessor.has_retired() && api.has_inherited() {
-            predecessor.estate.iter().for_each(|estate| *estate.own.lock() = None);
-            let folder = data.map(|data| data.join(crate::estate::FOLDER));
-            return blocking(move || _ = folder.map(std::fs::remove_dir_all)).await;
+            return true;
         }
         drop(api);
         tokio::time::sleep(PAUSE).await;
     }
+    false
 }

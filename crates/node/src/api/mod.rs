@@ -38,7 +38,7 @@ pub(crate) use halt::{AWAITED, HALTED, read as read_seal};
 pub(crate) use heirlooms::Heirlooms;
 pub(crate) use idle_mailboxes::FOLDER as MAILBOXES;
 pub use problems::declined;
-pub(crate) use restored::MARK as RESTORING;
+pub use restored::MARK as RESTORING;
 pub(crate) use seat::EMPTY as SEAT_EMPTY;
 pub(crate) use untaken::FOLDER as UNTAKEN;
 
@@ -155,6 +155,7 @@ struct Api {
         turn::part,
         change::earlier,
         change::inherited,
+        estate::lists,
         estate::record,
         discharge::waiver,
         discharge::discharge,
@@ -172,7 +173,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
     let (validator_set, own) = (validator.validator_set().clone(), validator.clone());
     let peers = lattice_client::Client::new(validator_set.clone());
     let old = peers.predecessor();
-    let earlier = (old.clone(), estate::Estate::new(&validator_set, data.as_deref()));
+    let earlier = (old.clone(), estate::Estate::of(&validator, peers.apart()));
     let api = Arc::new(Api {
         depots: untaken::Depots::new(data.as_deref(), room.unwrap_or(0), &validator_set),
         trials: trials::Trials::new(validator_set.thresholds().size()),
@@ -209,9 +210,14 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         tokio::spawn(restored::mark(Arc::downgrade(&api), data));
     }
     tokio::spawn(follow(Arc::downgrade(&api), api.heights()));
-    if api.predecessor.estate.is_some() {
+    tokio::spawn(crate::moves::follow_peers(peers.clone(), state.clone()));
+    if let Some(forebear) = api.predecessor.forebear().cloned() {
+        let (own, state) = (api.validator.validator_set().clone(), state.clone());
+        tokio::spawn(crate::moves::follow_earlier(forebear, own, data.clone(), state));
+    }
+    if let Some(estate) = api.predecessor.estate.clone() {
         let (api, peers) = (Arc::downgrade(&api), peers.clone());
-        tokio::spawn(estate::run(api.clone(), data.clone()));
+        tokio::spawn(estate::run(api.clone(), estate, data.clone()));
         tokio::spawn(heirlooms::run(api, peers.clone(), peers, data.clone()));
     }
     if let Some(old) = api.validator.validator_set().seats().and(old) {
@@ -222,7 +228,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         if data.is_some() {
             tokio::spawn(discharge::run(api, old.apart(), peers.clone()));
         }
-        tokio::spawn(crate::moves::follow_earlier(old, peers, data, state));
+        tokio::spawn(crate::moves::follow_earlier(old, peers.validator_set().clone(), data, state));
     }
     let own = Router::new()
         .route("/v1/hand-in", post(hand_in::hand_in))
@@ -266,6 +272,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         .route("/v1/turn/parts/{digest}", get(turn::part))
         .route("/v1/change/earlier", get(change::earlier))
         .route("/v1/change/inherited", get(change::inherited))
+        .route("/v1/change/estate", get(estate::lists))
         .route("/v1/change/estate/{key}", get(estate::record))
         .route("/v1/change/waiver", get(discharge::waiver))
         .route("/v1/change/discharge", post(discharge::discharge))

@@ -5,7 +5,7 @@
 //! would. Their silence means "try again" until all that they kept has had its life.
 
 use super::{
-    estate::Estate,
+    estate::{Bundle, Estate},
     heirlooms::{Heirlooms, idle_tips},
 };
 use bytes::Bytes;
@@ -28,7 +28,7 @@ pub struct Predecessor {
     validator_set: Arc<ValidatorSet>,
     /// A first epoch has none, and a revival has the estate instead.
     pub client: Option<Client>,
-    pub estate: Option<Estate>,
+    pub estate: Option<Arc<Estate>>,
     /// A revived epoch's own predecessor, and the relay time until which that serves.
     forebear: Option<(Client, u64)>,
     state: Box<dyn Fn() -> Arc<State> + Send + Sync>,
@@ -78,11 +78,16 @@ async fn glance(old: &Client, id: BlockId) -> Result<Proof, Error> {
     proof.map_err(|no| Code::Unavailable.because(no).into())
 }
 
+/// A denial stands only if nothing speaks against it.
+fn in_doubt(no: Problem, is_in_doubt: bool, why: &str) -> Problem {
+    if is_in_doubt && past::is_absent(no.code) { Code::Unavailable.because(why) } else { no }
+}
+
 /// Each read takes this epoch's `own` answer, and replaces it only if that finds nothing.
 impl Predecessor {
     pub fn new(
         validator_set: Arc<ValidatorSet>,
-        (client, estate): (Option<Client>, Option<Estate>),
+        (client, estate): (Option<Client>, Option<Arc<Estate>>),
         state: impl Fn() -> Arc<State> + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -110,8 +115,19 @@ impl Predecessor {
                 return Ok(BlockStatus::ruled(&proof));
             }
             let status = match self.within(estate.header(id, thorough)).await? {
-                Some(header) => BlockStatus::new(&header, Stage::Received),
-                None => self.ask(own.clone(), async |old| old.block(id).await).await?,
+                Some(header) if self.was_not_final(estate, &header).await? => {
+                    BlockStatus::new(&header, Stage::Received)
+                }
+                header => {
+                    let why = "it may be final, but its proof is on no disk that has answered";
+                    let status = self.ask(own.clone(), async |old| old.block(id).await).await;
+                    let status = status.map_err(|no| in_doubt(no, header.is_some(), why))?;
+                    // That epoch never included it, but the revived one may have.
+                    if header.is_some() && status.stage < Stage::Included {
+                        return Err(Code::Unavailable.because(why));
+                    }
+                    status
+                }
             };
             return past::inherited(own, status);
         }
@@ -183,18 +199,35 @@ impl Predecessor {
     }
 
     pub async fn bundle(&self, id: BlockId, own: Problem) -> Result<Bytes, Problem> {
-        if let Some(estate) = self.estate_for(&own)
-            && let Some(bundle) = self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await??
-        {
-            return Ok(bundle);
-        }
-        self.ask_within((&self.bundles, BUNDLE_TIME), own, async |old| old.bundle(id).await).await
+        let is_lost = match self.estate_for(&own) {
+            None => false,
+            Some(estate) => match self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await?? {
+                Bundle::Here(bundle) => return Ok(bundle),
+                Bundle::Lost => true,
+                Bundle::Absent => false,
+            },
+        };
+        let read = async |old: Client| old.bundle(id).await;
+        let why = "the block is from before a revival, and too few of its chunks are left on the \
+                   validators' disks; its producer's archive may have it";
+        let earlier = self.ask_within((&self.bundles, BUNDLE_TIME), own, read).await;
+        earlier.map_err(|no| in_doubt(no, is_lost, why))
+    }
+
+    /// How many of the earlier epochs' proofs, chunks and other parts this disk lacks.
+    pub fn missing(&self, state: &State) -> u64 {
+        self.heirlooms.missing(&self.validator_set, state)
+            + self.kept_estate().map_or(0, Estate::missing)
+    }
+
+    /// Until it has had its life.
+    pub fn kept_estate(&self) -> Option<&Estate> {
+        self.estate.as_deref().filter(|_| !self.has_retired())
     }
 
     /// No client can ask a revived epoch itself, so this one answers for it even if it is asked alone.
     fn estate_for(&self, own: &Problem) -> Option<&Estate> {
-        let is_open = past::is_absent(own.code) && Reach::now() != Reach::Copy;
-        self.estate.as_ref().filter(|_| is_open && !self.has_retired())
+        self.kept_estate().filter(|_| past::is_absent(own.code) && Reach::now() != Reach::Copy)
     }
 
     async fn within<T>(

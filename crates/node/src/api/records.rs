@@ -89,7 +89,11 @@ pub async fn block_header(
     Path(id): Path<BlockId>,
 ) -> Result<Json<Header>, Problem> {
     let absent = || Code::Unavailable.because("its header is not on this validator's disk");
-    api.validator.header(id).await.map(Json).ok_or_else(absent)
+    let header = match (api.validator.header(id).await, api.predecessor.kept_estate()) {
+        (None, Some(estate)) => estate.own_header(id).await,
+        (own, _) => own,
+    };
+    header.map(Json).ok_or_else(absent)
 }
 
 /// Every validator, as this one sees it.

@@ -1,4 +1,5 @@
-//! When a start has got back the files that peers give it over HTTP: mailboxes, messages and inherited proofs.
+//! When a start has got back the files that peers give it over HTTP: mailboxes, messages, and inherited
+//! proofs and chunks.
 
 use super::Api;
 use lattice_client::blocking;
@@ -10,7 +11,7 @@ use std::{
 };
 
 /// This disk has lost data, and has not got it all back. The chunks can be whole long before the rest.
-pub(crate) const MARK: &str = "restoring";
+pub const MARK: &str = "restoring";
 /// How long a disk that seems whole waits for them. Peers' APIs may be out of its reach.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
@@ -34,12 +35,13 @@ impl Api {
         if !repair.is_restored {
             return false;
         }
-        let (own, state) = (self.validator.validator_set(), self.validator.state());
+        let state = self.validator.state();
         let has_all = self.idle_mailboxes.are_restored()
             && self.depots.missing(&state) == 0
-            && self.predecessor.heirlooms.missing(own, &state) == 0;
+            && self.predecessor.missing(&state) == 0;
         let (is_restored, since) = &mut *self.restored.progress.lock();
-        let has_waited = since.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
+        let has_waited = since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
+            && !self.predecessor.kept_estate().is_some_and(|it| it.is_restoring());
         *is_restored |= has_all || has_waited && !repair.had_lost_data && !self.restored.was_marked;
         *is_restored
     }

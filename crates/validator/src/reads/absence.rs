@@ -29,12 +29,6 @@ pub enum Failure {
     Busy,
 }
 
-/// Whether any block that is owed has an honest holder among this many validators. All but
-/// `data_chunks` may be liars, or may never have had a chunk (R3).
-pub fn includes_a_holder(thresholds: Thresholds, validators: usize) -> bool {
-    validators > thresholds.size() - thresholds.data_chunks()
-}
-
 /// Those who have answered one question by saying that they lack their chunk. Silence never counts:
 /// a validator that was disabled long ago may well be an honest holder now (R9).
 pub struct Denials {
@@ -71,7 +65,7 @@ impl Denials {
 
     /// What a search that has brought nothing shows, when `answers` validators have answered it.
     pub fn failure(&self, thresholds: Thresholds, answers: usize) -> Failure {
-        if includes_a_holder(thresholds, self.deniers.len()) {
+        if thresholds.includes_a_holder(self.deniers.len()) {
             Failure::NotOwed
         } else if answers >= thresholds.two_thirds() {
             Failure::Scarce

@@ -8,7 +8,7 @@
 //! A list also denies every block that it leaves out. So what few hold is disproved without a question.
 
 use super::{Gap, Repair, Start};
-use crate::{context::Context, peers::Budget, reads::absence::includes_a_holder, wire::Message};
+use crate::{context::Context, peers::Budget, wire::Message};
 use lattice_net::To;
 use lattice_protocol::{BlockId, Digest, ValidatorIndex};
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,7 +94,7 @@ impl Repair {
             1 + answers.values().filter(|(height, _)| ctx.finalized.height() >= *height).count();
         let is_settled = |block: &mut BlockId| {
             let deniers = heard.saturating_sub(named[&short_name(block)] as usize);
-            includes_a_holder(ctx.thresholds(), deniers)
+            ctx.thresholds().includes_a_holder(deniers)
                 || ctx.disk.chunks.lasts(block, tick)
                 || ctx.finalized.pending_block(block).is_some()
                 || self.given_up.get(block).is_some_and(|given_up| given_up.0 >= tick)
