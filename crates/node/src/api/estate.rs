@@ -97,6 +97,17 @@ impl Estate {
         self.missing() > 0 && self.standing.lock().is_gaining()
     }
 
+    pub fn has_lost_data(&self) -> bool {
+        let own = self.own.lock().clone();
+        own.is_some_and(|own| own.was_unfinished || own.reader.index().losses > 0)
+    }
+
+    /// Whether some are missing, and this disk is known to have lost data or cannot be read.
+    pub fn is_damaged(&self) -> bool {
+        let is_unread = self.own.lock().is_none();
+        (is_unread || self.has_lost_data()) && self.missing() > 0
+    }
+
     async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&crate::estate::Reader) -> std::io::Result<T> + Send + 'static,

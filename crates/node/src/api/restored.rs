@@ -41,7 +41,10 @@ impl Api {
             && self.predecessor.missing(&state) == 0;
         let (is_restored, since) = &mut *self.restored.progress.lock();
         let has_waited = since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
-            && !self.predecessor.kept_estate().is_some_and(|it| it.is_restoring());
+            && !self
+                .predecessor
+                .kept_estate()
+                .is_some_and(|it| it.is_restoring() || it.is_damaged());
         *is_restored |= has_all || has_waited && !repair.had_lost_data && !self.restored.was_marked;
         *is_restored
     }
@@ -55,7 +58,8 @@ pub async fn mark(api: Weak<Api>, data: PathBuf) {
             // One that stays only has the next start wait without a limit.
             return blocking(move || _ = crate::data::remove(&path)).await;
         }
-        if api.validator.status().repair.had_lost_data {
+        let has_lost_an_estate = api.predecessor.kept_estate().is_some_and(|it| it.has_lost_data());
+        if api.validator.status().repair.had_lost_data || has_lost_an_estate {
             blocking(move || path.exists() || crate::data::write(&path, b"").is_ok()).await;
         }
         drop(api);

@@ -120,6 +120,8 @@ impl Reader {
 
 pub struct Writer {
     pub reader: Reader,
+    /// Its opening found the index missing, damaged or behind, as after a loss or during a repair.
+    pub was_unfinished: bool,
     folder: PathBuf,
     /// Each write holds it.
     written: Mutex<Written>,
@@ -143,7 +145,7 @@ impl Writer {
         let (reader, is_covered) = Reader::of(records, &folder)?;
         let length = reader.index().length;
         let written = Written { synced: length, indexed: length }.into();
-        let writer = Self { reader, folder, written };
+        let writer = Self { reader, was_unfinished: !is_covered, folder, written };
         // Or the next opening would stop at a torn record, and miss what is added after it.
         if !is_covered && let Err(error) = writer.finish() {
             tracing::warn!(%error, "cannot write the index of the last epoch's proofs and chunks");

@@ -60,11 +60,11 @@ async fn a_chunk_counts_as_missing_while_the_silent_could_make_up_the_difference
     let mut world = World::new(4);
     let block = world.block(1, &[1, 3], None);
     world.start(0..3);
-    assert!(!world.gets_whole(0).await && !world.at(0).is_restoring());
+    assert!(!world.gets_whole(0).await && !world.at(0).is_restoring() && world.at(0).is_damaged());
     assert_eq!(world.bundle(0, &block).await, "unsure");
     assert_eq!(world.at(0).header(block.id(), true).await.unwrap(), Some(block.header.clone()));
     world.start([3]);
-    assert!(world.gets_whole(0).await && world.has_chunk(0, &block));
+    assert!(world.gets_whole(0).await && world.has_chunk(0, &block) && !world.at(0).is_damaged());
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +84,7 @@ async fn what_happens_to_the_files_of_a_running_validator_is_found_and_mended() 
         fault(&world.data(0));
         assert!(world.at(0).ruling(block.id(), true).await.unwrap().is_some());
         sleep(Duration::from_secs(1)).await;
-        assert!(!world.gets_whole(0).await);
+        assert!(!world.gets_whole(0).await && world.at(0).is_damaged());
         world.start([2, 3]);
         assert!(world.gets_whole(0).await && world.on_disk(0, ruling_key(block.id())).is_some());
         // Nobody has asked for these, so only a check finds them.
