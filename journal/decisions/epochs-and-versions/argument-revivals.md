@@ -52,7 +52,7 @@ The closing is signed for another round of the engine than any vote, and each ke
 
 ## Limits
 
-- A saved block's chunks are not rebuilt on disks that were lost. It stays readable while a third and one of the validators hold theirs.
+- A saved block is lost unless a third and one of the validators still hold its chunks. Otherwise [the rest are rebuilt](repairing-an-estate.md).
 - If validators have gone on from backups and forked a chain, its highest proven block wins, and of two the earlier. Messages that the losing blocks sent may have been taken.
 - Nobody runs a pending block again. So if liars have won its draw, at 2⁻³⁰, a revival that cuts its dispute short makes it final.
 - If the relay block in which a certified block lapsed is lost, that block becomes final, unless a rival's proof is handed in.

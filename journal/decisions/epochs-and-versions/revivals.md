@@ -50,7 +50,7 @@ That also keeps the beacons of heights 0 and 1, which a successor publishes earl
 | Only export them | A bundle needs the folders of 201 operators on one machine |
 | Serve them from the old folder | Validators would link the frozen formats for ever |
 | A stand-in for the old API | One more server and port for each operator, and its wiped third would deny blocks |
-| **A copy in the new data directory** | It doubles the disk until the old folder is deleted. A validator whose copy has no gap denies by itself, and the others ask their peers |
+| **A copy in the new data directory** | It doubles the disk until the old folder is deleted. It is [repaired, and compared before any denial](repairing-an-estate.md) |
 
 A report first carried its validator's new address. That would have bypassed the checks on a move, so only moves that a client would follow are kept.
 Keepers of untaken messages were drawn by the genesis hash. A revival would have drawn others, who have no copy and no epoch to ask. They are now drawn by the hash from before any revival.
@@ -71,7 +71,6 @@ Real processes on a busy machine, one run each, and on four cores unless it says
 
 ## What is left
 
-- The chunks of lost disks are not rebuilt.
 - A closed epoch, or one whose chains are away, cannot be revived. It would need the leaves of both epochs.
 - Liars who alone have the newest snapshot can withhold the proofs of its last blocks.
 - After a fork, a block that both histories made final may be listed as lost.
