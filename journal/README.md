@@ -131,6 +131,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [switching-on-a-rule](decisions/epochs-and-versions/switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
 | [the-line](decisions/epochs-and-versions/the-line.md) | The line: a block's lasting name |  |
 | [turns](decisions/epochs-and-versions/turns.md) | Validators change by a roll, and a few of them deal the next key on the relay chain |  |
+| [version-5](decisions/epochs-and-versions/version-5.md) | From version 4 to version 5 |  |
 | [what-was-not-deleted](decisions/epochs-and-versions/what-was-not-deleted.md) | Three files of the node, port rotation and `change join` stay |  |
 | [ceremony](decisions/epochs-and-versions/ceremony.md) | Founders make the beacon's key through a shared folder that they need not trust. | [A flaw is fixed.](decisions/epochs-and-versions/../aims/thresholds.md) The founders now [vote on the logs](decisions/epochs-and-versions/../../bugs/bug-87-slow-choices.md). |
 
@@ -138,6 +139,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [a-post-is-kept](decisions/gateway/a-post-is-kept.md) | A confirmed post is kept for as long as any block can be made for it |  |
 | [a-sender-pays-for-room](decisions/gateway/a-sender-pays-for-room.md) | A sender waits when its keepers are full |  |
 | [accepted-receipts](decisions/gateway/accepted-receipts.md) | A receipt passes once |  |
 | [argument-messages](decisions/gateway/argument-messages.md) | The full argument for R20 and R21: messages, and who keeps them. |  |
@@ -152,6 +154,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [pure-mail](decisions/gateway/pure-mail.md) | Messages in the gateway's pure core |  |
 | [rare-cases](decisions/gateway/rare-cases.md) | Rare cases of the HTTP interface and of running a gateway, which the manual leaves out. |  |
 | [recovery-in-the-core](decisions/gateway/recovery-in-the-core.md) | How the core recovers a lost, old or damaged log |  |
+| [the-archives-ledger](decisions/gateway/the-archives-ledger.md) | The archive's ledger, and when a block is gone |  |
 | [the-core-in-full](decisions/gateway/the-core-in-full.md) | The gateway's core in full: its actions, its records, and what each answer rests on. |  |
 | [the-log-on-disk](decisions/gateway/the-log-on-disk.md) | Each record of the gateway's log is a file that never changes, and files share their syncs. The simulator's log is still a SegmentStore. |  |
 | [votes-name-the-producer](decisions/gateway/votes-name-the-producer.md) | An availability vote names the producer's key |  |
@@ -201,11 +204,12 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [compiled-runs](decisions/rules/compiled-runs.md) | Rules are compiled once that pays, and interpreted whenever that fails |  |
 | [confined-workers](decisions/rules/confined-workers.md) | Rules run in long-lived, confined processes |  |
 | [declared-time-in-the-header](decisions/rules/declared-time-in-the-header.md) | A block's declared time is stated, or is its chain's allowance |  |
-| [ethereum-node](decisions/rules/ethereum-node.md) | The Ethereum node reads its state with the rules' trie, and shows only what the gateway has run |  |
 | [interpreter](decisions/rules/interpreter.md) | Rules run in wasmi, so that admitting a module is preparing it. Hashes and signatures are host functions. |  |
 | [metered-modules](decisions/rules/metered-modules.md) | A module counts its own fuel and stack |  |
+| [one-evm-runs-blocks](decisions/rules/one-evm-runs-blocks.md) | The Ethereum node runs its blocks with the rules' own code |  |
 | [orders](decisions/rules/orders.md) | A chain pays for its updates by the byte, uploads modules in parts, and is limited by the registrar. |  |
 | [terms-and-next](decisions/rules/terms-and-next.md) | Plain terms, and the next ones |  |
+| [ethereum-node](decisions/rules/ethereum-node.md) | The Ethereum node reads its state with the rules' trie, and shows only what the gateway has run | **Replaced** in part: [the rules' own code now runs its blocks](decisions/rules/one-evm-runs-blocks.md). |
 | [executor](decisions/rules/executor.md) | Rules run in Wasmtime under fuel, with a deterministic limit on the stack. | **Replaced** by [interpreter](decisions/rules/interpreter.md). |
 
 ## Storage

@@ -658,5 +658,82 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2983](bug-2983-the-ethereum-module-is-not-reproducible.md) | The Ethereum module is rebuilt differently in another folder. | **open** |
 | [3000](bug-3000-an-inbox-waits-for-a-strangers-trial.md) | After a change of validators, an inbox waited for another chain's trial. | fixed |
 | [3030](bug-3030-a-doomed-block-keeps-its-place.md) | After a change and a revival, a block that validators refuse keeps its place. | fixed |
-| [3031](bug-3031-a-queue-behind-a-twin.md) | A failover can drop queued blocks of a chain with messages. | **open** |
-| [3032](bug-3032-a-lost-bundle-gets-410.md) | A bundle that a revival has lost gets 410 within its day. | **open** |
+| [3031](bug-3031-a-queue-behind-a-twin.md) | A failover can drop queued blocks of a chain with messages. | fixed |
+| [3032](bug-3032-a-lost-bundle-gets-410.md) | A bundle that a revival has lost gets 410 within its day. | fixed |
+| [4001](bug-4001-a-wrong-key-empties-the-queue.md) | One start with a wrong key deletes the queue. | fixed |
+| [4003](bug-4003-an-outage-drops-a-timed-block.md) | An outage drops a block that reads the time, and its descendants. | fixed |
+| [4006](bug-4006-a-measured-block-lapses.md) | A sound block lapses, because its gateway measured too short a time. | fixed |
+| [4007](bug-4007-another-envelope-under-an-id.md) | A standby keeps another envelope under a block's id. | fixed |
+| [4008](bug-4008-a-distant-follower-falls-behind.md) | A distant follower fell behind, and lost blocks for good. | fixed |
+| [4009](bug-4009-a-busy-chains-rules.md) | A follower of a busy chain never got its rules. | fixed |
+| [4010](bug-4010-an-archive-with-a-short-path.md) | With `--archive archive`, an import never ended and left out rules. | fixed |
+| [4011](bug-4011-the-filler-and-an-import-race.md) | The filler gave a block up just after an import had brought it. | fixed |
+| [4012](bug-4012-a-bad-file-at-the-source.md) | One unreadable file at the source ended a follower's copy. | fixed |
+| [4013](bug-4013-a-follower-that-was-down-for-a-day.md) | A follower that was down for a day lacks those blocks. | **open** |
+| [4014](bug-4014-nothing-repaired-a-revived-epochs-chunks.md) | Nothing repaired the chunks and proofs from before a revival. | fixed |
+| [4015](bug-4015-a-repeated-join-founded-a-fenced-validator.md) | A repeated `migrate join` founded a fenced validator. | fixed |
+| [4016](bug-4016-prove-missed-a-final-block.md) | `migrate prove` missed a block that the gateway had called final. | fixed |
+| [4017](bug-4017-exported-proofs-verified-nowhere.md) | After a change of validators, `migrate export` wrote proofs that nothing verified. | fixed |
+| [4018](bug-4018-export-after-a-power-cut.md) | After a power cut, `migrate export` left out the last final blocks in silence. | fixed |
+| [4021](bug-4021-moves-hid-a-revived-epochs-bundles.md) | Once all validators had moved, bundles from before a revival got 503. | fixed |
+| [4022](bug-4022-an-older-tip.md) | Other servers gave an older tip after `wait=final`. | fixed |
+| [4023](bug-4023-an-inbox-behind-a-quick-proof.md) | An inbox missed the message of a block that `submit` called final. | fixed |
+| [4024](bug-4024-an-archive-denies-rules.md) | An archive denied the rules of a block that it had just called final. | fixed |
+| [4025](bug-4025-410-for-blocks-that-it-holds.md) | An archive gave 410 for blocks that it held. | fixed |
+| [4026](bug-4026-410-while-copying.md) | A follower gave 410 for blocks that it was still copying. | fixed |
+| [4027](bug-4027-a-revived-validator-denied-young-blocks.md) | A revived validator gave 410 for young final and stored blocks. | fixed |
+| [4028](bug-4028-prepare-ignores-the-archive.md) | A repeated `/prepare` gets 410 from a gateway whose archive has the bundle. | fixed |
+| [4029](bug-4029-own-final-blocks-expire.md) | A gateway that was away calls its own final blocks `expired`. | fixed |
+| [4030](bug-4030-final-blocks-were-received-after-a-migration.md) | After a migration, validators called final blocks `received`. | fixed |
+| [4031](bug-4031-a-false-wrong-head.md) | `wrong-head` is said of a body that is nowhere. | fixed |
+| [4032](bug-4032-trust-epoch-null.md) | `trustEpoch: null` trusted every retired epoch. | fixed |
+| [4033](bug-4033-ready-with-a-dead-disk.md) | A validator with a dead disk stayed ready. | fixed |
+| [4034](bug-4034-one-cause-hides-another.md) | On a full disk, a gateway's `/readyz` hides a lost block. | fixed |
+| [4036](bug-4036-other-rules-for-a-hash.md) | `rules?hash=` gave another module with 200. | fixed |
+| [4038](bug-4038-a-migrated-queue-was-not-listed.md) | `gateway queue` did not see a migrated queue. | fixed |
+| [4039](bug-4039-a-migration-lost-the-token.md) | `migrate gateway` lost the token. | fixed |
+| [4040](bug-4040-two-commands-misled-after-a-revival.md) | Two commands misled after a revival. | fixed |
+| [4042](bug-4042-no-answer-after-a-half-close.md) | A client that shut its sending side after a post's body got no answer. | fixed |
+| [4043](bug-4043-a-post-signed-without-end.md) | A gateway signs one block without end, and eats all memory. | fixed |
+| [4044](bug-4044-readers-deadlock-an-archive.md) | Readers of history deadlocked an archive, which stayed ready. | fixed |
+| [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | fixed |
+| [4046](bug-4046-two-late-ticks.md) | Two late ticks ended a validator's quick votes. | fixed |
+| [4053](bug-4053-a-page-that-vanishes.md) | Anybody could take over the Solidity verifier. | fixed |
+| [4054](bug-4054-retired-keys-finalize-a-block.md) | The Ethereum node calls a block final on retired keys. | fixed |
+| [4055](bug-4055-the-node-deletes-its-blocks.md) | The Ethereum node deletes its blocks if one small file is missing. | fixed |
+| [4056](bug-4056-a-node-that-is-behind-denies.md) | An Ethereum node that is behind denies final payments. | fixed |
+| [4057](bug-4057-new-code-is-missing-from-the-witness.md) | A transaction that makes code which an older account has is never included. | fixed |
+| [4058](bug-4058-refused-transactions-keep-others-out.md) | Transactions that the relay refuses keep out all others. | fixed |
+| [4059](bug-4059-one-account-closes-the-pool.md) | One account closes the Ethereum node's pool. | fixed |
+| [4060](bug-4060-a-rollback-drops-a-transaction.md) | A rollback drops a valid transaction that had a receipt. | fixed |
+| [4061](bug-4061-the-token-goes-in-plain-text.md) | The Ethereum node sends the gateway's token in plain text. | fixed |
+| [4062](bug-4062-two-evms-differ-on-an-empty-account.md) | The two EVMs differ on an empty account of the genesis. | fixed |
+| [4063](bug-4063-a-new-node-never-takes-block-1.md) | After a change of validators, a new Ethereum node never takes block 1. | fixed |
+| [4064](bug-4064-decimals-are-read-as-hex.md) | Decimals in an Ethereum genesis are read as hex. | fixed |
+| [4065](bug-4065-a-producer-chooses-its-header.md) | A producer can choose `prevrandao` and old timestamps. | **fixed in part** |
+| [4066](bug-4066-offered-rules-stop-the-chain.md) | An offer of other rules stops the Ethereum chain, and an innocent sender is banned. | fixed |
+| [4067](bug-4067-a-new-token-stops-the-chain.md) | The Ethereum chain stops when its gateway gets a new disk. | fixed |
+| [4068](bug-4068-idle-connections-end-the-producer.md) | Idle connections end the Ethereum node. | fixed |
+| [4069](bug-4069-a-power-cut-in-a-flush.md) | After a power cut in a flush, the Ethereum node cannot start. | fixed |
+| [4070](bug-4070-a-live-backup-may-not-open.md) | A copy of a running Ethereum node's blocks may not open. | **open** |
+| [4071](bug-4071-a-far-follower-falls-behind.md) | An Ethereum follower 200 ms from its gateway never keeps up. | fixed |
+| [4072](bug-4072-calls-differ-from-the-chain.md) | Calls and estimates differ from the Ethereum chain. | fixed |
+| [4073](bug-4073-prestate-is-wrong.md) | `prestateTracer` is wrong after a block's first transaction. | fixed |
+| [4074](bug-4074-init-founds-nothing.md) | `lattice-evm init` founds nothing, or a chain on which no block can pass. | fixed |
+| [4075](bug-4075-the-readmes-commands-race.md) | The Ethereum manual's commands for a real network fail as written. | fixed |
+| [4076](bug-4076-the-node-ignores-the-ca-file.md) | The Ethereum node ignores `LATTICE_CA_FILE`. | fixed |
+| [4077](bug-4077-a-replacement-is-refused-by-rounding.md) | A replacement at 110% of the fee is refused. | fixed |
+| [4200](bug-4200-a-slow-block-begins-a-shortage.md) | One chain's slow block began a shortage, and took all its room. | **fixed in part** |
+| [4201](bug-4201-native-code-that-fails.md) | A block on which compiled code fails never lapsed. | fixed |
+| [4220](bug-4220-a-bad-sector-in-the-queue.md) | One bad sector in a final block's queued file stops the chain for good. | fixed |
+| [4221](bug-4221-an-import-skips-unreadable-rules.md) | An import left out rules that it could not read, and said that it was done. | fixed |
+| [4222](bug-4222-damaged-rules-are-not-mended.md) | A running archive never mended damaged rules, and so lost them. | fixed |
+| [4223](bug-4223-final-and-then-included.md) | A gateway says `final`, and then `included`, of one block. | fixed |
+| [4224](bug-4224-proven-reads-miss-a-quick-proof.md) | The reads that prove themselves current missed a quick proof. | fixed |
+| [4225](bug-4225-a-bad-sector-in-the-mail.md) | One bad sector in any file of `mail` keeps a gateway from starting. | fixed |
+| [4300](bug-4300-unreadable-is-taken-for-absent.md) | A gateway takes a file that it cannot read for a damaged one, or for none. | fixed |
+| [4320](bug-4320-a-stalled-stream-keeps-a-turn.md) | A stream whose client took nothing could hold up other readers. | fixed |
+| [4321](bug-4321-stages-were-lost-silently.md) | A slow reader of `stages=true` lost events without notice. | fixed |
+| [4322](bug-4322-a-sources-forged-blocks.md) | A follower kept and served blocks that its source had made up. | fixed |
+| [4360](bug-4360-a-restart-forgets-transactions.md) | The Ethereum node forgets accepted transactions when it stops. | fixed |
+| [4361](bug-4361-the-ethereum-devnet-loses-a-port.md) | The Ethereum devnet can lose a port before it uses it. | fixed |
