@@ -5,6 +5,7 @@ use super::{
 };
 use crate::{
     harness::{VIEW, bystander, leader, run},
+    rotation::Rotation,
     wire::{About, EngineMessage, Kind, Shown},
 };
 use bytes::Bytes;
@@ -50,26 +51,39 @@ fn a_peer_that_repeats_a_vote_is_sent_the_certificate_that_it_lacks() {
     });
 }
 
+/// A view whose leader collects no votes just then. Which do depends on the genesis's hash.
+fn only_led(rotation: &Rotation) -> u64 {
+    let collects =
+        |view: u64| (view - 1..view + 10).any(|it| rotation.collector(it) == rotation.leader(view));
+    (VIEW..).find(|&view| !collects(view)).unwrap()
+}
+
 #[test]
 fn the_next_leader_shows_a_notarization_only_together_with_its_own_vote() {
     for own in [Kind::Notarize, Kind::Nullify] {
-        run(leader, async |shared, _| {
-            let (mut router, mut schedule) = (Router::new(shared.clone()), shared.schedule.lock());
-            let before = about(VIEW - 1, Kind::Notarize);
-            schedule.fit_to_lead = true;
-            assert!(!schedule.collectors(VIEW - 1, 0).contains(&shared.me));
-            router.certificate(&schedule, about(VIEW - 2, Kind::Finalize), SIGNED, NO_ECHO);
-            (0..67).for_each(|voter| _ = router.heard(&schedule, voter, before, false));
-            assert!(router.certificate(&schedule, before, SIGNED, NO_ECHO).is_empty());
-            let sends = router.vote(&schedule, about(VIEW, own), SIGNED, 0);
-            assert!(matches!(
-                sends[..],
-                [
-                    (To::Others, EngineMessage::Certificate(_)),
-                    (To::Others, EngineMessage::Vote { .. })
-                ]
-            ));
-        });
+        run(
+            |rotation| rotation.leader(only_led(rotation)),
+            async |shared, _| {
+                let view = only_led(&Rotation::new(&shared.validator_set));
+                let (mut router, mut schedule) =
+                    (Router::new(shared.clone()), shared.schedule.lock());
+                let before = about(view - 1, Kind::Notarize);
+                schedule.enter(view);
+                schedule.fit_to_lead = true;
+                assert!(!schedule.collectors(view - 1, 0).contains(&shared.me));
+                router.certificate(&schedule, about(view - 2, Kind::Finalize), SIGNED, NO_ECHO);
+                (0..67).for_each(|voter| _ = router.heard(&schedule, voter, before, false));
+                assert!(router.certificate(&schedule, before, SIGNED, NO_ECHO).is_empty());
+                let sends = router.vote(&schedule, about(view, own), SIGNED, 0);
+                assert!(matches!(
+                    sends[..],
+                    [
+                        (To::Others, EngineMessage::Certificate(_)),
+                        (To::Others, EngineMessage::Vote { .. })
+                    ]
+                ));
+            },
+        );
     }
 }
 

@@ -200,3 +200,22 @@ fn on_a_crowded_host_the_first_chunk_is_written_at_once_and_the_next_together() 
     holder.write_if_due(&mut h.ctx);
     assert_eq!((written, h.jobs().len()), ([true, false, false], 2));
 }
+
+/// Bug 4050.
+#[test]
+fn a_slow_disk_has_only_so_many_bytes_waiting() {
+    let (mut h, mut holder) =
+        (Harness::of(lattice_relay::testing::Net::new(4, 60), 0), Holder::default());
+    let blocks = Vec::from_iter((0..54).map(|of| h.block(&chain(of), 5 << 20)));
+    let offer = |h: &mut Harness, holder: &mut Holder, block| {
+        h.pass(100);
+        let delivery = delivery(h, block);
+        deliver(h, holder, delivery)
+    };
+    let taken = blocks.iter().take_while(|block| offer(&mut h, &mut holder, block)).count();
+    assert_eq!(taken, MOST_WRITING_BYTES / h.ctx.code.chunk_len(5 << 20));
+    assert_eq!(h.ctx.meters.times_dropped("holding_full"), 1);
+    sync(&mut h, &mut holder, &blocks[0]);
+    h.sent();
+    assert!(offer(&mut h, &mut holder, &blocks[taken]));
+}
