@@ -31,7 +31,7 @@ The two in bold would have lost messages. `golden/release-4` now pins them.
 | A copy of that release's relay crate | about 8,000 | Nobody would read it |
 | **Today's machine, with the old layout and root** | about 210 | Chosen. Without the new entries the rules are the same, and every block's root is compared |
 
-Its cost: a later change to a rule must keep the old one for version 4. If it does not, the replay stops at that block, and misreads nothing. The recorded folders catch that only for rules that they use, and `version_4_stopped` and `version_4_replayed` in the long tier use more.
+Its cost: a later change to a rule must keep the old one for version 4. If it does not, the replay stops at that block, and misreads nothing. [The recorded steps](../../../experiments/steps-of-version-4/README.md) and folders catch that for the rules that they use.
 
 ## A gateway that is moved too early
 

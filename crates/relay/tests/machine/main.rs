@@ -27,6 +27,7 @@ mod shortage;
 mod tenants;
 mod terms;
 mod ticks;
+mod version_4;
 
 use lattice_protocol::{Candidate, Entry, RulingKind, Serial, ValidatorIndex, Verdict};
 use lattice_relay::{Applied, Rejection, testing::Net};
