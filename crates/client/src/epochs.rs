@@ -169,7 +169,12 @@ impl Client {
         };
         let next = match self.successor_at(hash, &apis).await {
             Ok(next) => next,
-            Err(silence) => return self.revived_heir(hash, &apis).await.map(Some).ok_or(silence),
+            Err(silence) => {
+                // The successor may have been revived, and that revival may have a successor too.
+                let heir = self.revived_heir(hash, &apis).await;
+                let later = if heir.is_some() { heir } else { self.descendant().await };
+                return later.map(Some).ok_or(silence);
+            }
         };
         // Anybody on the path could have given unsigned words, and named keys of its own.
         if !self.validator_set().signs_words()

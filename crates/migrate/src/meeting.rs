@@ -27,8 +27,10 @@ pub struct Terms {
     /// How many validators need not report.
     pub absent: usize,
     pub machines: Machines,
-    /// The change of validators that the key has endorsed never came about.
+    /// The operator's word that no change of validators has taken over from this epoch.
     pub change_failed: bool,
+    /// Whether a note would still lie beside the key, had it endorsed such a change.
+    pub has_notes: bool,
 }
 
 /// The evidence of a choice, and the successor that it gives.
@@ -56,6 +58,8 @@ pub struct Meeting<'a> {
     pub exchange: Exchange,
     reports: Reports,
     has_reported: bool,
+    /// Whether anything of its own would show it that the epoch has closed.
+    would_know: bool,
     /// The offenders of earlier epochs on its own disk, in order.
     inherited: Vec<Offender>,
     agreement: Agreement<'a>,
@@ -83,6 +87,10 @@ impl<'a> Meeting<'a> {
             shared: Folder::open(shared, roll).with_context(|| unusable(shared))?,
             notebook: Folder::open(notebook, roll).with_context(|| unusable(notebook))?,
             inherited: own.offences.keys().copied().filter(|it| it.0 != roll.0.hash()).collect(),
+            would_know: terms.has_notes
+                || terms.change_failed
+                || own.snapshot.is_some()
+                || !own.certificates.is_empty(),
             exchange: Exchange::new(own),
             reports: Reports::default(),
             has_reported: false,
@@ -129,6 +137,10 @@ impl<'a> Meeting<'a> {
             && self.reports.missing(Stage::Bound, &self.exchange).len() <= self.terms.absent
     }
 
+    fn are_here(&self) -> bool {
+        self.reports.missing(Stage::Present, &self.exchange).len() <= self.terms.absent
+    }
+
     fn report(&mut self, stage: Stage) -> anyhow::Result<()> {
         let (number, inherited) = (self.reports.next_number(self.me), self.inherited.clone());
         let items = self.exchange.items.iter().map(|(name, _)| *name).collect();
@@ -144,9 +156,10 @@ impl<'a> Meeting<'a> {
         if !std::mem::replace(&mut self.has_reported, true) {
             self.report(if is_bound { Stage::Bound } else { Stage::Present })?;
         }
-        let are_here =
-            self.reports.missing(Stage::Present, &self.exchange).len() <= self.terms.absent;
-        if is_bound || !are_here && !self.reports.has_begun(&self.exchange) {
+        // Epochs close by themselves, so a backup may name one that has. A closing takes a quorum, so of
+        // any third and one who would know, one does.
+        let may_begin = self.would_know && self.are_here();
+        if is_bound || !may_begin && !self.reports.has_begun(&self.exchange) {
             return Ok(());
         }
         // While there can be no successor, its operator must be able to withdraw.
@@ -281,6 +294,14 @@ impl<'a> Meeting<'a> {
             )
         } else if self.is_ready() {
             format!("agreeing on the successor, in round {}", self.agreement.round())
+        } else if !self.would_know && self.are_here() && !self.reports.has_begun(&self.exchange) {
+            format!(
+                "this home has only a backup's files, so epoch {} may have closed since, and reviving it \
+                 would fork the chains. Waiting for over a third to go on who still have their homes or \
+                 their data. If there are none, find the newest genesis: withdraw, put it in place of \
+                 yours, and join again. Give --change-failed only if you are sure that this one is the newest",
+                self.roll.0.epoch()
+            )
         } else {
             let stage = if self.reports.is_bound(self.me) { Stage::Bound } else { Stage::Present };
             let missing = self.reports.missing(stage, &self.exchange);

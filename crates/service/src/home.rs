@@ -129,13 +129,10 @@ impl Home {
 
     /// Gives a later epoch's validator the operator's present settings.
     fn seat_in(&self, folder: &Path) -> anyhow::Result<Seat> {
-        let (config_path, disk) = (folder.join(CONFIG), &self.layout.config.data);
+        let config_path = folder.join(CONFIG);
         let old = Config::as_spelled(&config_path)?;
         let epoch = read_genesis(&folder.join(&old.genesis))?;
-        // The disk may have moved. Only a revival can put data elsewhere.
-        let usual = disk.join(old.data.file_name().unwrap_or_default());
-        let is_elsewhere = epoch.revival().is_some() && !usual.exists();
-        let data = if is_elsewhere { old.data.clone() } else { usual };
+        let data = self.layout.data_for(&old, &epoch)?;
         let new = Config { genesis: old.genesis.clone(), ..self.settings(&epoch, data)? };
         if new != old {
             new.save(&config_path)?;
@@ -172,15 +169,18 @@ impl Home {
     /// disk is older than the epoch and has not founded it. It can be cut short and run again.
     pub fn found(&self, identity: &Identity) -> anyhow::Result<Seat> {
         let (_alone, epoch) = (self.writing.lock(), &identity.validator_set);
-        let folder = self.layout.folder.join(format!("epochs/{}", epoch.epoch()));
+        let data = self.layout.holder_of(epoch)?.unwrap_or_else(|| self.layout.usual_data(epoch));
+        let folder = self.folder_for(epoch, &data)?;
         let (key, disk) = (folder.join(KEY), &self.layout.config.data);
         if [&key, &self.layout.config.keys].iter().any(|it| note_of_leaving(it, epoch).exists()) {
             bail!("a revival has begun; run `lattice migrate join` to its end");
         }
-        let data = self.data_of(epoch);
-        let (witness, config) = (witness_of(&data), self.settings(epoch, data.clone())?);
+        let (witness, config) = (self.witness_of(epoch), self.settings(epoch, data.clone())?);
         files::make_folder(disk)?;
-        if self.saw_open().is_none_or(|seen| seen >= epoch.epoch()) && !witness.exists() {
+        // `lattice migrate join` founds a revival, and may have put its data anywhere.
+        let may_have_voted =
+            epoch.revival().is_some() || self.saw_open().is_none_or(|seen| seen >= epoch.epoch());
+        if may_have_voted && !witness.exists() {
             files::create(&witness, b"\n", PUBLIC)?;
         }
         // Whatever is there has lapsed, or is damaged or unfinished. Only its notes count.
@@ -200,6 +200,31 @@ impl Home {
         self.seat_in(&folder)
     }
 
+    /// That which names this `data` already, as a stopped epoch's does after a revival, or else a new one.
+    fn folder_for(&self, epoch: &ValidatorSet, data: &Path) -> anyhow::Result<PathBuf> {
+        let names_it = |folder: &PathBuf| {
+            Config::as_spelled(&folder.join(CONFIG))
+                .is_ok_and(|it| it.data.file_name() == data.file_name())
+        };
+        let usual = self.layout.folder.join(format!("epochs/{}", epoch.epoch()));
+        Ok(self.layout.epochs()?.into_iter().find(names_it).unwrap_or(usual))
+    }
+
+    fn witness_of(&self, epoch: &ValidatorSet) -> PathBuf {
+        self.layout.usual_data(epoch).with_added_extension("founded")
+    }
+
+    /// The disk itself may be an epoch's data, and holds the others' too.
+    fn erase(&self, epoch: &ValidatorSet, data: &Path) -> anyhow::Result<()> {
+        if self.layout.config.data.starts_with(data) {
+            lattice_node::clear_data(data)?;
+        } else {
+            found(fs::remove_dir_all(data))?;
+        }
+        found(fs::remove_file(self.witness_of(epoch)))?;
+        Ok(())
+    }
+
     /// Deletes a validator that has retired or lapsed, with its share. Its last proofs stay until the next one's.
     pub fn end(&self, seat: &Seat) -> anyhow::Result<()> {
         let (_alone, Config { data, .. }) = (self.writing.lock(), &seat.config);
@@ -214,8 +239,7 @@ impl Home {
         found(fs::read(mark).and_then(|json| files::replace(&last, &json, PUBLIC)))?;
         // Its configuration goes first, so that nothing starts on half of the rest.
         fs::remove_file(&seat.config_path)?;
-        found(fs::remove_dir_all(data))?;
-        found(fs::remove_file(witness_of(data)))?;
+        self.erase(&seat.epoch, data)?;
         Ok(fs::remove_dir_all(files::folder_of(&seat.config_path))?)
     }
 
@@ -228,18 +252,11 @@ impl Home {
         };
         for folder in self.layout.epochs()?.into_iter().filter(has_ended) {
             if let Ok(epoch) = read_genesis(&folder.join("genesis.json")) {
-                let data = self.data_of(&epoch);
-                found(fs::remove_dir_all(&data))?;
-                found(fs::remove_file(witness_of(&data)))?;
+                self.erase(&epoch, &self.layout.usual_data(&epoch))?;
             }
             fs::remove_dir_all(folder)?;
         }
         Ok(())
-    }
-
-    fn data_of(&self, epoch: &ValidatorSet) -> PathBuf {
-        let name = format!("epoch-{}-{:.16}", epoch.epoch(), epoch.hash().to_string());
-        self.layout.config.data.join(name)
     }
 
     /// Once a new key sits in the `live` epoch and no validator has the old one, it takes the old key's file.
@@ -270,8 +287,4 @@ impl Home {
         }
         Ok(())
     }
-}
-
-fn witness_of(data: &Path) -> PathBuf {
-    data.with_added_extension("founded")
 }

@@ -139,15 +139,25 @@ impl Layout {
 
     /// The configuration of the newest validator whose epoch has begun.
     pub fn newest_config_path(&self) -> anyhow::Result<PathBuf> {
-        if self.is_served() {
-            let newest = self.newest_genesis()?.epoch();
-            for folder in self.epochs()?.iter().rev() {
-                if number_of(folder) <= Some(newest) && folder.join("genesis.json").exists() {
-                    return Ok(folder.join(CONFIG));
-                }
-            }
+        if !self.is_served() {
+            return Ok(self.config_path.clone());
         }
-        Ok(self.config_path.clone())
+        // A folder's number says nothing: a revival stays in the stopped epoch's, and an adoption can lapse.
+        let read = |path: PathBuf| {
+            let config = Config::load_with(&present_file(&path), |_| None).ok()?;
+            Some((read_genesis(&config.genesis).ok()?, path))
+        };
+        let paths = self.epochs()?.into_iter().map(|folder| folder.join(CONFIG));
+        let mut all =
+            Vec::from_iter([self.config_path.clone()].into_iter().chain(paths).filter_map(read));
+        let newest = self.newest_genesis()?;
+        all.retain(|(epoch, _)| {
+            epoch.hash() == newest.hash()
+                || has_ancestor(&newest, epoch)
+                || epoch.revival().is_some() && has_ancestor(epoch, &newest)
+        });
+        let latest = all.into_iter().max_by_key(|(epoch, _)| epoch.epoch());
+        Ok(latest.map_or_else(|| self.config_path.clone(), |it| it.1))
     }
 
     pub fn newest_config(&self) -> anyhow::Result<Config> {
@@ -223,6 +233,20 @@ impl Layout {
         let path = self.folder.join(name);
         if path.exists() { fs::remove_file(path).and(files::sync(&self.folder)) } else { Ok(()) }
     }
+}
+
+/// The file that has this configuration. A revival sets it aside until it has ended.
+pub fn present_file(config: &Path) -> PathBuf {
+    let aside = config.with_added_extension("migrating");
+    if !config.exists() && aside.exists() { aside } else { config.into() }
+}
+
+/// Whether the key still lies where it began this epoch, among the notes that no backup has. Before
+/// version 5 no epoch closed without its operators' own commands.
+pub fn has_its_notes(key: &Path, epoch: &ValidatorSet) -> bool {
+    epoch.genesis().check_current().is_err()
+        || key.with_file_name("notebook").exists()
+        || key.with_added_extension(format!("founded-{}", epoch.hash())).exists()
 }
 
 pub fn number_of(epoch: &Path) -> Option<u32> {

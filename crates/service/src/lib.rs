@@ -5,6 +5,7 @@
 //! next (`steward`). It keeps nothing in memory that a restart may not lose.
 
 mod charters;
+mod disk;
 mod endorser;
 pub mod fit;
 mod health;
@@ -22,8 +23,9 @@ mod stranded;
 mod turning;
 mod validators;
 
+pub use disk::holds_epoch;
 pub use endorser::{Endorser, Phase};
-pub use layout::{Ceremony, Layout, Place};
+pub use layout::{Ceremony, Layout, Place, has_its_notes};
 
 use anyhow::Context;
 use home::Home;
@@ -54,6 +56,15 @@ pub fn config_to_revive(config: &Path) -> anyhow::Result<PathBuf> {
         return Ok(config.into());
     };
     let path = layout.newest_config_path()?;
+    if path != layout.config_path {
+        // The home or its disk may have moved since the service last ran.
+        let file = layout::present_file(&path);
+        let old = Config::as_spelled(&file)?;
+        let data = layout.data_for(&old, &*read_genesis(&path.with_file_name(&old.genesis))?)?;
+        if data != old.data {
+            Config { data, ..old }.save(&file)?;
+        }
+    }
     let is_turned = newest.genesis().follows.as_ref().is_some_and(|it| it.shares.is_some());
     let is_founded = match Config::load_with(&path, |_| None) {
         // A revival has set it aside.

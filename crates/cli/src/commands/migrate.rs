@@ -2,6 +2,7 @@
 
 use crate::{network, output::Output, secrets};
 use lattice_migrate::{Home, Joined, Progress, Terms};
+use lattice_node::Config;
 use lattice_protocol::Machines;
 use serde_json::json;
 use std::path::PathBuf;
@@ -82,8 +83,8 @@ struct Join {
     /// Go on once all but so many validators have reported. What only those know is lost
     #[arg(long, value_name = "N", default_value_t = 0)]
     absent: usize,
-    /// Go on although your key has endorsed a change of validators. If that has in fact taken place,
-    /// chains fork
+    /// Go on although your key has endorsed a change of validators, or may have. If one has in fact
+    /// taken place, chains fork
     #[arg(long)]
     change_failed: bool,
     /// The new data directory [default: beside the old one, with the new epoch in its name]
@@ -186,7 +187,18 @@ impl Join {
             link_mbit: self.link_mbit.unwrap_or(before.link_mbit),
             blocks_per_s: self.blocks_per_s.unwrap_or(before.blocks_per_s),
         };
-        let terms = Terms { absent: self.absent, machines, change_failed: self.change_failed };
+        let Config { data, keys: key_file, .. } = &home.config;
+        if !lattice_service::holds_epoch(data, &old) && lattice_node::lacks_data(data) {
+            eprintln!(
+                "LOST: {} has no data of epoch {}, so this disk counts as lost. If the data is elsewhere or \
+                 not mounted, interrupt this now, put it back or set `data`, and run it again",
+                data.display(),
+                old.epoch()
+            );
+        }
+        let has_notes = lattice_service::has_its_notes(key_file, &old);
+        let terms =
+            Terms { absent: self.absent, machines, change_failed: self.change_failed, has_notes };
         let Joined { genesis, data, account } =
             home.join((old, keys), (&self.folder, self.data), terms, progress)?;
         let told = account.as_ref().map_or(

@@ -186,11 +186,15 @@ impl Room {
         (0..4).filter(|it| *it != usize::from(self.liar)).collect()
     }
 
-    fn enter(&self, (shared, index): (&str, usize), absent: usize, own: Evidence) -> Meeting<'_> {
+    fn enter(&self, place: (&str, usize), absent: usize, own: Evidence) -> Meeting<'_> {
+        let machines = Machines::AMPLE;
+        self.enter_on(place, Terms { absent, machines, change_failed: false, has_notes: true }, own)
+    }
+
+    fn enter_on(&self, (shared, index): (&str, usize), terms: Terms, own: Evidence) -> Meeting<'_> {
         let folders =
             [shared.into(), format!("notebook-{index}")].map(|it| self.stopped.root.join(it));
         folders.iter().for_each(|it| std::fs::create_dir_all(it).unwrap());
-        let terms = Terms { absent, machines: Machines::AMPLE, change_failed: false };
         Meeting::new(
             (&self.roll, &self.stopped.keys[index]),
             (&folders[0], &folders[1]),
@@ -259,6 +263,35 @@ fn nobody_goes_on_without_a_report_unless_its_operator_says_so() {
     room.lie(Body::Report(encode(&Report { number: 0, stage, items, inherited: Vec::new() })));
     assert!(play(&mut meetings).is_none());
     assert!(play(&mut room.enter_honest(1)).is_some());
+}
+
+/// Bug 4243.
+#[test]
+fn backups_alone_revive_no_epoch_since_it_may_have_closed() {
+    // Of three who have come, so many have their notes, their disks, or give their word.
+    for (notes, disks, words, goes_on) in [
+        (0, 0, 0, false),
+        (1, 0, 0, false),
+        (0, 1, 0, false),
+        (2, 0, 0, true),
+        (0, 2, 0, true),
+        (0, 0, 2, true),
+    ] {
+        let room = Room::new();
+        let enter = |index| {
+            let (has_notes, change_failed) = (index < notes, index < words);
+            let terms = Terms { absent: 1, machines: Machines::AMPLE, change_failed, has_notes };
+            let own = if index < disks {
+                stale(&room.stopped)
+            } else {
+                Evidence::new(room.stopped.old.clone())
+            };
+            room.enter_on(("shared", index), terms, own)
+        };
+        let mut meetings = Vec::from_iter((0..3).map(enter));
+        assert_eq!(play(&mut meetings).is_some(), goes_on, "{notes} {disks} {words}");
+        assert_eq!(meetings[2].progress().contains("may have closed"), !goes_on);
+    }
 }
 
 #[test]
