@@ -54,9 +54,7 @@ fn records_give_the_same_queue_in_any_order_and_twice() {
     let twin = bench.foreign(bench.chain.included, "a");
     let mut all = bench.queue(["a", "b", "c"]).to_vec();
     bench.finalize(&twin);
-    let producers = std::mem::take(&mut bench.chain.producers);
-    bench.run(100);
-    bench.chain.producers = producers;
+    bench.drop_all();
     all.extend(bench.queue(["b", "d"]));
     let statuses = |bench: &Bench| Vec::from_iter(all.iter().map(|it| bench.status(it)));
     let before = statuses(&bench);
@@ -90,4 +88,18 @@ fn the_log_keeps_the_open_bundles_and_the_last_512_ends() {
     assert_eq!(count(|it| matches!(it, Record::Final(_))), 512);
     assert!(bench.core.status(all[87].id()).is_none());
     assert_eq!(bench.status(&all[88]).stage, Stage::Final);
+}
+
+/// Bug 4034.
+#[test]
+fn a_lost_block_does_not_hide_an_outage() {
+    let mut bench = Bench::new();
+    bench.queue(["a"]);
+    bench.disk.retain(|key, _| !key.is_bundle());
+    bench.restart();
+    bench.run(1000);
+    bench.is_cut_off = true;
+    bench.run(60_000);
+    let causes = Vec::from_iter(bench.core.hindrances(bench.now_ms).map(|it| it.detail)).join(". ");
+    assert!(causes.contains("its disk lacks") && causes.contains("cannot finalize"), "{causes}");
 }
