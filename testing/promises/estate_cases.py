@@ -45,19 +45,27 @@ def bundles(net: Net, server: Server, blocks: dict[str, str]) -> dict[str, Any]:
 
 @case("landing")
 def revived_disks_are_replaced(net: Net) -> bool:
-    """Bugs 4014 and 4027. One disk lacks data at the revival, and then each is replaced once the last is ready."""
+    """Bugs 4014 and 4027. Two disks lack their data at the revival. Once they are ready, the other two lose theirs."""
     blocks = stop_with_blocks(net)
-    net.v[3].lose("chunks", "archive")
+    lacking, holders = net.v[:2], net.v[2:]
+    each(lambda it: it.lose("chunks", "archive"), lacking)
     revive(net, net.v)
-    net.v[2].damage("flip", "estate/index", flips=1)
-    start_all(net)
-    for validator in net.v[:3]:
-        # A new disk waits most of a minute for its earlier votes to lapse, so only one is lost whole.
-        validator.wipe() if validator is net.v[1] else validator.lose("estate")
-        validator.start()
+    holders[0].damage("flip", "estate/index", flips=1)
+    each(Server.start, net.v[:3])
+
+    def status() -> Any:
+        return net.ask(lacking[0], "/v1/status")["got"] or {}
+
+    until("the successor runs", lambda: status().get("height", 0) > 20 and status().get("synced"))
+    assert status()["validator"]["chunks_missing"] and net.ask(lacking[0], "/readyz")["status"] == 503
+    holders[1].start()
+    for validator in lacking:
         until_ready(net, validator)
-    finals = [settled_answer(net, net.v[3], f"/v1/chains/a/final/{number}")["got"] for number in (1, 2, 3)]
-    return [it["ruling"]["block"] for it in finals] == list(blocks) and bundles(net, net.v[0], blocks) == blocks
+    holders[0].wipe(), holders[1].lose("estate")
+    each(Server.start, holders), until_ready(net, holders[0])
+    assert (holders[0].data / "estate/records").stat().st_size > 3 * 10_000, "it is ready without its chunks"
+    finals = [settled_answer(net, holders[0], f"/v1/chains/a/final/{number}")["got"] for number in (1, 2, 3)]
+    return [it["ruling"]["block"] for it in finals] == list(blocks) and bundles(net, holders[0], blocks) == blocks
 
 
 @case("landing")
@@ -125,9 +133,19 @@ def join_after_a_full_disk(net: Net) -> bool:
     told = [join(net, net.v[0], *options), join(net, net.v[1], *options, "--data", net.folder / "larger")]
     assert all((validator.home / it["data"] / "log-record").exists() for validator, it in zip(net.v, told)), "fenced"
 
+    for validator in net.v[:2]:
+        validator.start()
+        until("it runs", lambda it=validator: net.ask(it, "/v1/status")["status"] == 200)
+    each(Server.kill, net.v)
     account, _ = revive(net, net.v, folder="again")
     assert account["tips"]["a"] == [3, list(blocks)[2]], account
     start_all(net)
     net.must("change", "status", "--genesis", net.genesis, "--save", "saved.json")  # Bug 4040.
     assert net.cli("submit", "a", "bundle", "--key", "a.key", genesis="saved.json")["got"]["number"] == 4
+    assert bundles(net, net.v[0], blocks) == blocks
+
+    # Bug 4240. These are as if founded without their old disks.
+    each(Server.kill, net.v), each(lambda it: it.lose("estate"), net.v)
+    each(lambda it: join(net, it, "--folder", meeting(net, "again")), net.v[:2])
+    each(Server.start, net.v)
     return bundles(net, net.v[0], blocks) == blocks

@@ -11,17 +11,21 @@ use anyhow::Context;
 use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
     api::RESTORING,
-    estate::{Reader, Record, Writer, final_key},
+    belongs_to,
+    estate::{FOLDER, Reader, Record, Writer, chunk_key, final_key},
 };
-use lattice_protocol::{Proof, RulingKind, ValidatorSet};
+use lattice_protocol::{Proof, PublicKey, RulingKind, ValidatorSet};
 use lattice_relay::ProvenOffence;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
+    sync::Arc,
 };
 
 /// Their files prove themselves, and have the same format in every release that has them.
 const COPIED: [&str; 2] = ["mailboxes", "untaken"];
+/// Marks an estate that has been given what its old disk had.
+const BEQUEATHED: &str = "bequeathed";
 
 /// What the new validator of one old data directory is given.
 pub struct Bequest<'a> {
@@ -58,6 +62,7 @@ impl Bequest<'_> {
         }
         let estate = Writer::open(data)?;
         let mut reverted = self.write_records(&estate, progress)?;
+        finish(&estate, data)?;
         for Proof { header, ruling, .. } in self.known.proven.values() {
             let kept = estate.reader.get(final_key(&header.chain, header.number))?;
             let is_rival =
@@ -103,13 +108,60 @@ impl Bequest<'_> {
             .iter()
             .chain(self.tips())
             .try_for_each(|it| add(Record::Ruling(it.clone().into())))?;
-        self.old.store("chunks")?.read_all(|_, record| {
-            let chunk = self.old.chunk(&record);
-            chunk.map_or(Ok(()), |(header, chunk)| add(Record::Chunk(header.into(), chunk)))
-        })?;
-        writer.finish()?;
+        own_chunks(self.old, add)?;
         Ok(reverted)
     }
+}
+
+fn own_chunks(
+    old: &DataFolder,
+    mut add: impl FnMut(Record) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    old.store("chunks")?.read_all(|_, record| {
+        old.chunk(&record)
+            .map_or(Ok(()), |(header, chunk)| add(Record::Chunk(header.into(), chunk)))
+    })
+}
+
+fn finish(estate: &Writer, data: &Path) -> anyhow::Result<()> {
+    estate.finish()?;
+    Ok(files::replace(&data.join(FOLDER).join(BEQUEATHED), b"", PUBLIC)?)
+}
+
+/// A validator can be founded without its old disk, as by a service that starts before its operator has
+/// joined. If the old data directory is beside or around the new one, this adds its chunks. Proofs come
+/// from peers, since only the meeting could tell which of them have lost.
+pub fn add_late(
+    data: &Path,
+    (new, owner): (&Arc<ValidatorSet>, PublicKey),
+    progress: &Progress,
+) -> anyhow::Result<()> {
+    let lacks_it =
+        belongs_to(data, new.hash(), owner) && !data.join(FOLDER).join(BEQUEATHED).try_exists()?;
+    let Some(stopped) = new.predecessor().filter(|_| lacks_it) else { return Ok(()) };
+    let around = files::folder_of(data);
+    let mut near = files_in(around)?.into_iter().chain([around.to_owned()]);
+    let Some(path) = near.find(|it| belongs_to(it, stopped.hash(), owner)) else { return Ok(()) };
+    let (_lock, old) = (
+        DataFolder::open(data, new.clone(), Some(owner))?,
+        DataFolder::open(&path, stopped, Some(owner))?,
+    );
+    progress.say(&format!(
+        "this validator was founded without its old chunks; adding those in {}",
+        path.display()
+    ));
+    let estate = Writer::open(data)?;
+    let add = |record: Record| match record {
+        Record::Chunk(ref header, _)
+            if !matches!(estate.reader.get(chunk_key(header.id())), Ok(Some(_))) =>
+        {
+            Ok(estate.add(&record)?)
+        }
+        _ => anyhow::Ok(()),
+    };
+    Reader::open(&path)?.iter().try_for_each(|earlier| earlier.all()?.try_for_each(add))?;
+    own_chunks(&old, add)?;
+    finish(&estate, data)
 }
 
 /// Copies whatever is there, but for files that a crash left half written.

@@ -5,7 +5,7 @@
 use crate::{
     Account, Progress, Terms,
     disk::DataFolder,
-    estate::Bequest,
+    estate::{Bequest, add_late},
     evidence::Item,
     exchange::{Exchange, Revivers},
     meeting::{Chosen, Meeting},
@@ -92,6 +92,7 @@ impl Home {
                 fs::remove_file(self.aside())?;
             }
             let Config { genesis, data, .. } = self.config.clone();
+            add_late(&data, (&old, keys.seed.identity().public()), progress)?;
             return Ok(Joined { genesis, data, account: None });
         }
         let most = old.thresholds().size() - old.thresholds().quorum();

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `records` | each record's length, its checksum, and the record |
 //! | `index` | a checksum, each key with its record's offset, and how much of `records` that covers |
+//! | `bequeathed` | nothing. It tells `lattice migrate` that the old disk has been copied |
 
 mod files;
 mod index;

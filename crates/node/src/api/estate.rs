@@ -176,6 +176,11 @@ impl Estate {
         Some(self.here(chunk_key(id)).await.ok()??.header().clone())
     }
 
+    /// Whether the bundle of this ruling's block is still owed.
+    pub fn is_young(&self, ruling: &Proof) -> bool {
+        self.age.is_within_its_day(Some(ruling))
+    }
+
     pub async fn bundle(&self, id: BlockId) -> Result<Bundle, Problem> {
         let rebuilt = match self.known(chunk_key(id)).await {
             Some(None) => Rebuilt::TooFew(None),

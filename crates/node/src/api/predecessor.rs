@@ -204,7 +204,10 @@ impl Predecessor {
             Some(estate) => match self.bundles.take(1)?.hold(Box::pin(estate.bundle(id))).await?? {
                 Bundle::Here(bundle) => return Ok(bundle),
                 Bundle::Lost => true,
-                Bundle::Absent => false,
+                Bundle::Absent => {
+                    let tip = self.tip_proof(|proof| proof.ruling.block == id);
+                    tip.is_some_and(|it| estate.is_young(&it))
+                }
             },
         };
         let read = async |old: Client| old.bundle(id).await;

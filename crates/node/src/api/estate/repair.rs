@@ -8,7 +8,7 @@ use super::{
     peers::{PAGE, PEER_TIME, Rebuilt, Silent},
     standing::{Peer, Standing},
 };
-use crate::estate::{Key, List, Record, Writer, ruling_key};
+use crate::estate::{Key, List, Record, Summary, Writer, ruling_key};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use lattice_client::blocking;
 use lattice_protocol::{Header, ValidatorIndex};
@@ -21,6 +21,8 @@ use tokio::{
 };
 
 const PAUSE: Duration = Duration::from_millis(200);
+/// Between the questions to peers that have nothing more, taken together.
+const REST: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Records that are on their way at once, unless there are more peers.
 const FETCHES: usize = 32;
@@ -96,53 +98,79 @@ impl Repair<'_> {
         self.estate.standing.lock().peers.get_mut(&peer).map(change);
     }
 
-    /// Compares until nothing is left, and again after each loss.
+    /// Compares until nothing is left, and again after each loss. A peer may also get records that nobody
+    /// else has, as when its old disk is found, so it is asked now and then.
     async fn follow(&self, peer: ValidatorIndex) -> Infallible {
-        let mut pause = PAUSE;
+        let rest = REST * self.estate.peers.network.thresholds().size() as u32;
+        let (mut pause, mut done) = (PAUSE, None::<(u64, Summary)>);
         loop {
             let losses = self.own.reader.index().losses;
-            let left = self.compare(peer).await;
-            self.note(peer, |it| match left {
-                Ok(owed) => *it = Peer { owed, is_read: true, is_silent: false, losses },
-                Err(Silent) => (it.owed, it.is_silent) = (it.owed.max(1), true),
+            done.take_if(|it| it.0 != losses);
+            let compared = self.compare(peer, done.as_ref().map(|it| &it.1)).await;
+            self.note(peer, |it| match compared {
+                Ok((owed, _)) => *it = Peer { owed, is_read: true, is_silent: false, losses },
+                Err(Silent) => (it.owed, it.is_silent) = (it.owed.max(done.is_none().into()), true),
             });
-            pause = if matches!(left, Ok(0)) { PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
-            sleep(pause).await;
-            while matches!(left, Ok(0)) && self.own.reader.index().losses == losses {
+            if let Ok((0, lists)) = compared {
+                (pause, done) = (PAUSE, Some((losses, lists)));
+            }
+            let is_done = done.is_some() && self.estate.standing.lock().peers[&peer].owed == 0;
+            pause = LONGEST_PAUSE.min(pause * 2);
+            let until = Instant::now() + if is_done { rest } else { pause };
+            while Instant::now() < until && self.own.reader.index().losses == losses {
                 sleep(PAUSE).await;
             }
         }
     }
 
-    /// Restores what the peer lists. Gives how many records must be tried again.
-    async fn compare(&self, peer: ValidatorIndex) -> Result<u64, Silent> {
+    /// Restores what the peer lists, but for the lists that are `done`. Gives how many records must be
+    /// tried again, and the peer's lists that differ from ours.
+    async fn compare(
+        &self,
+        peer: ValidatorIndex,
+        done: Option<&Summary>,
+    ) -> Result<(u64, Summary), Silent> {
         let ours = |list| self.own.reader.index().summary.get(&list).copied().unwrap_or_default();
-        let theirs = self.estate.peers.summary(peer).await?;
-        let mut lists = Vec::from_iter(theirs.into_iter().filter(|it| it.1 != ours(it.0)));
+        let mut theirs = self.estate.peers.summary(peer).await?;
+        theirs.retain(|list, sum| *sum != ours(*list));
+        let is_new = |it: &(&List, &_)| done.is_none_or(|done| done.get(it.0) != Some(it.1));
+        let mut lists = Vec::from_iter(theirs.iter().filter(is_new).map(|it| (*it.0, *it.1)));
         // The other peers' tasks are then at other lists.
         lists.shuffle(&mut rand::rng());
-        let more = |&(list, (count, _)): &(List, (u32, u128))| count.saturating_sub(ours(list).0);
-        let counts = Vec::from_iter(lists.iter().map(|it| u64::from(more(it).max(1))));
+        // A list that has changed since is mostly that of a peer which is being repaired itself.
+        let least = u32::from(done.is_none());
+        let more = |it: &(List, (u32, _))| it.1.0.saturating_sub(ours(it.0).0).max(least).into();
+        let counts: Vec<u64> = lists.iter().map(more).collect();
         let (mut unread, mut left) = (counts.iter().sum::<u64>(), 0);
         for ((list, sum), count) in lists.into_iter().zip(counts) {
             self.note(peer, |it| (it.owed, it.is_silent) = (unread + left, false));
             if sum != ours(list) {
-                left += self.work_off(peer, list).await?;
+                left += self.work_off(peer, list, done.is_some()).await?;
             }
             unread -= count;
         }
         let own = self.own.clone();
         blocking(move || own.sync()).await.or(Err(Silent))?;
-        Ok(left)
+        theirs.retain(|list, sum| *sum != ours(*list));
+        Ok((left, theirs))
     }
 
-    async fn work_off(&self, peer: ValidatorIndex, list: List) -> Result<u64, Silent> {
+    /// In a list that `has_changed`, the peer may have the chunk that was lacking for a rebuild.
+    async fn work_off(
+        &self,
+        peer: ValidatorIndex,
+        list: List,
+        has_changed: bool,
+    ) -> Result<u64, Silent> {
         let at_once = FETCHES.div_ceil(self.estate.peers.network.thresholds().size());
         let (mut after, mut left) = (Key::default(), 0);
         loop {
             sleep_until(self.charge(TRY_MS)).await;
             let mut keys = self.estate.peers.page(peer, (list, after)).await?;
             let next = keys.get(PAGE - 1).copied();
+            if has_changed {
+                keys.iter().for_each(|key| self.estate.standing.lock().want_again(*key));
+            }
             keys.shuffle(&mut rand::rng());
             let tries = stream::iter(keys).map(|key| self.restore(peer, key));
             let count = |left, is_done: bool| std::future::ready(Ok(left + u64::from(!is_done)));
@@ -205,7 +233,7 @@ impl Repair<'_> {
     async fn own_chunk(&self, header: Box<Header>) -> Result<Record, bool> {
         let (estate, id) = (self.estate, header.id());
         if let Ok(Some(Record::Ruling(proof))) = estate.here(ruling_key(id)).await
-            && !estate.age.is_within_its_day(Some(&proof))
+            && !estate.is_young(&proof)
         {
             return Err(false);
         }

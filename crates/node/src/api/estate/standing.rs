@@ -70,6 +70,10 @@ impl Standing {
         self.elsewhere.get(&key) == Some(&false)
     }
 
+    pub fn want_again(&mut self, key: Key) {
+        self.elsewhere.entry(key).and_modify(|is_wanted| *is_wanted = true);
+    }
+
     /// False if there is no room for that.
     pub fn note_elsewhere(&mut self, key: Key, is_wanted: bool) -> bool {
         let has_room = self.elsewhere.len() < MOST_ELSEWHERE || self.elsewhere.contains_key(&key);

@@ -193,3 +193,21 @@ async fn a_liar_with_endless_lists_and_false_records_plants_nothing_and_holds_no
     assert!(world.at(0).ruling(invented.id(), false).await.unwrap().is_none());
     assert!(!world.has_chunk(0, &invented));
 }
+
+/// Bug 4240.
+#[tokio::test(start_paused = true)]
+async fn a_chunk_that_was_given_up_is_restored_once_an_old_disk_brings_another() {
+    let mut world = World::new(4);
+    let block = world.block(1, &[2], YOUNG);
+    world.start(0..4);
+    assert!(world.gets_whole(0).await);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(world.bundle(0, &block).await, "lost");
+    world.stop(3).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(world.at(0).missing(), 0);
+    world.block(1, &[3], None);
+    world.start([3]);
+    sleep(Duration::from_secs(10)).await;
+    assert!((0..4).all(|at| world.has_chunk(at, &block) && world.at(at).missing() == 0));
+}

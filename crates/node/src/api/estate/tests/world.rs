@@ -24,6 +24,7 @@ pub struct Shared {
     running: Mutex<BTreeMap<ValidatorIndex, Arc<Estate>>>,
     pub liars: Mutex<BTreeMap<ValidatorIndex, Lie>>,
     pub since_ms: AtomicU64,
+    /// Those for a record.
     pub questions: AtomicU64,
 }
 
@@ -34,7 +35,7 @@ impl Shared {
         question: Question,
         time: Duration,
     ) -> Answer {
-        self.questions.fetch_add(1, Relaxed);
+        self.questions.fetch_add(matches!(question, Question::Record(_)).into(), Relaxed);
         sleep(Duration::from_millis(20)).await;
         if let Some(lie) = self.liars.lock().get(&peer) {
             return Ok(lie(question).map(Bytes::from));
