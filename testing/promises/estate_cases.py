@@ -15,7 +15,7 @@ from revivers import join, meeting, must_migrate, revive
 
 def stop_with_blocks(net: Net, size: int = 20_000) -> dict[str, str]:
     """Gives the hash of each final block's bundle, by id. The last one's proof is in a.json."""
-    net.n, blocks = 4, {}
+    net.n, blocks, roots = 4, {}, []
     net.found()
     net.register("a")
     for _ in range(3):
@@ -24,7 +24,15 @@ def stop_with_blocks(net: Net, size: int = 20_000) -> dict[str, str]:
         (net.folder / "a.json").unlink(missing_ok=True)
         done = net.cli("submit", "a", "bundle", "--key", "a.key", "--proof", "a.json")
         blocks[done["got"]["id"]] = rules.sha256(recipe)
+        roots.append(bytes.fromhex(done["got"]["header"]["chunk_root"]))
+
+    def has_every_chunk(validator: Server) -> bool:
+        disk = b"".join(it.read_bytes() for it in validator.data.glob("chunks/*"))
+        return all(root in disk for root in roots)
+
     for validator in net.v:
+        # Three are enough to save a block, and the fourth may get its chunk only by repair.
+        until("it has every chunk", lambda it=validator: has_every_chunk(it))
         until("it has the ruling", lambda it=validator: net.ask(it, "/v1/chains/a/final/3")["status"] == 200)
     each(lambda it: it.kill(signal.SIGTERM), net.v)
     return blocks

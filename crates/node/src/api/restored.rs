@@ -40,7 +40,7 @@ impl Api {
             ),
             (disk.is_out, "this validator's disk fails to read; replace no other disk yet"),
             (
-                disk.is_damaged,
+                disk.is_damaged || self.predecessor.kept_estate().is_some_and(|it| it.is_damaged()),
                 "this validator's disk has lost data that is not back yet; replace no other disk",
             ),
             (disk.is_full, "this validator's disk is full, so it stores no new chunk"),
