@@ -1,4 +1,4 @@
-"""The landing check's ways from version 4, by the steps of docs/upgrading.md. cases.py runs them."""
+"""The ways from version 4, by the steps of docs/upgrading.md. cases.py runs them."""
 
 import fcntl
 import shutil
@@ -11,7 +11,8 @@ import town
 from acts import each
 from kept_mail_cases import change_validators
 from mail_cases import is_sound
-from net import LATTICE, Net, Server
+from net import LATTICE, Net, Server, at_once
+from postman import until
 from registry import case
 from revivers import contents, meeting, must_migrate, revive
 from upgrade_cases import expect_export, move, outlives_the_validators
@@ -59,3 +60,42 @@ def running_4_hands_over(net: Net) -> bool:
     refusal = subprocess.run(lines[0], capture_output=True, text=True, timeout=60)
     assert refusal.returncode == 1 and "format version 5" in refusal.stderr, refusal
     return bool(held)
+
+
+@case("long")
+def revived_4_is_revived(net: Net) -> bool:
+    """dbfcd1be has revived the network once already, so its old blocks are in that release's estate."""
+    net.n, net.program = 4, str(releases.programs(4) / "lattice")
+    net.found()
+    known = town.settle(net)
+    each(Server.kill, net.v + net.gateways)
+    words = "migrate", "join", "--folder", meeting(net, "first"), "--config"
+    at_once(lambda it: net.must(*words, it.home / "config.toml"), net.v)
+    each(Server.start, net.v)
+    assert all(it.whole() for it in net.v)
+    each(Server.kill, net.v)
+    net.program, genesis = LATTICE, Path(revive(net, net.v)[1])
+    each(Server.start, net.v)
+    assert all(it.whole() for it in net.v)
+    each(lambda it: move(it, genesis, 4), net.gateways)
+    return outlives_the_validators(town.expect_all(net, known, genesis, net.v[0]))
+
+
+@case("long")
+def a_gateway_of_4_awaits_its_chain(net: Net) -> bool:
+    """Until it sees its chain in the new epoch it leaves its folder alone, so it signs nothing for the old one."""
+    net.n, net.program = 4, str(releases.programs(4) / "lattice")
+    net.found()
+    net.register("a")
+    (gateway := net.gateway("a")).kill()
+    net.program = LATTICE
+    new = list(change_validators(net, dict(enumerate(net.v)), [0, 1, 2, 3], 2).values())
+    each(Server.pause, new)
+    before = contents(gateway.data)
+    gateway.command[0] = LATTICE
+    gateway.command[gateway.command.index("--genesis") + 1] = str(new[0].home / "genesis.json")
+    gateway.start()
+    until("it says so", lambda: "waits until its chain" in gateway.last_words())
+    assert net.ask(gateway, "/healthz", timeout=3)["status"] == 0 and contents(gateway.data) == before
+    each(Server.resume, new)
+    return bool(gateway.whole() and (gateway.data / "owner").read_text().startswith("5 "))

@@ -69,9 +69,13 @@ impl Gateway {
             self.forget_inherited(number, id).await;
             return Ok(());
         };
+        // Another gateway can make a dropped parent final, so then the chain decides.
+        let is_open = |parent: &BlockStatus| {
+            number > self.final_number() + u64::from(!parent.stage.is_dead())
+        };
         let end = match self.inheritance.status(self.heir_of(old.parent)) {
             Some(parent) if !parent.stage.is_end() => return Err(Hitch::Contested),
-            Some(parent) if parent.stage > Stage::Expired && number > self.final_number() => {
+            Some(parent) if parent.stage > Stage::Expired && is_open(&parent) => {
                 let stage = if parent.stage.is_dead() { Stage::Orphaned } else { Stage::Dropped };
                 BlockStatus { lost_to: parent.lost_to, ..BlockStatus::new(&old, stage) }
             }

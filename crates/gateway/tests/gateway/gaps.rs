@@ -1,12 +1,14 @@
 //! A gateway that has lost some files of its queue, and has later ones, or has one too many.
 
 use crate::{
-    archives::three_blocks,
+    archives::{keep_only, three_blocks},
     key_changes::copy_of,
     lost_disks::{draft, holding},
     stand_in::{Gateway, Validators, ZEROS, assert_contested, copy_file, file_of, until},
     twins::{finalize_only, twins_of},
 };
+use lattice_client::wire::{BlockStatus, Stage};
+use lattice_gateway::Estate;
 use lattice_protocol::Header;
 use serde_json::{Value, json};
 use std::fs;
@@ -252,5 +254,25 @@ async fn two_damaged_blocks_keep_their_places_and_no_rate_keeps_them_out() {
         let again =
             async || Some(gateway.post_as_is(&query, bundle).await).filter(|it| it.0 != 503);
         assert_eq!(until(again).await.1["id"], block["id"]);
+    }
+}
+
+/// Bug 4005. The old gateway had dropped the parent, which a standby then made final.
+#[tokio::test]
+async fn an_inherited_queue_goes_on_behind_a_final_parent_that_was_once_dropped() {
+    let (validators, _, _, own) = three_blocks().await;
+    keep_only(&validators, &own[..1]);
+    let queue = vec![(own[1].header.clone(), "b".into()), (own[2].header.clone(), "c".into())];
+    let dead = vec![BlockStatus::new(&own[0].header, Stage::Dropped)];
+    let (data, estate) =
+        (tempfile::tempdir().unwrap(), Estate { queue, dead, ..Estate::default() });
+    lattice_gateway::found(data.path(), &validators.set, &own[0].header.chain, &estate).unwrap();
+
+    let gateway = validators.gateway_on(data, None).await;
+    let waiting = gateway.data.path().join("inherited/queue");
+    until(async || fs::read_dir(&waiting).unwrap().next().is_none().then_some(())).await;
+    for child in &own[1..] {
+        let path = format!("/v1/blocks/{}?hint=true", child.ruling.block);
+        assert_eq!(gateway.get(&path).await.1["stage"], "received");
     }
 }
