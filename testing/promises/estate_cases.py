@@ -15,7 +15,7 @@ from revivers import join, meeting, must_migrate, revive
 
 def stop_with_blocks(net: Net, size: int = 20_000) -> dict[str, str]:
     """Gives the hash of each final block's bundle, by id. The last one's proof is in a.json."""
-    net.n, blocks = 4, {}
+    net.n, blocks, roots = 4, {}, []
     net.found()
     net.register("a")
     for _ in range(3):
@@ -24,7 +24,15 @@ def stop_with_blocks(net: Net, size: int = 20_000) -> dict[str, str]:
         (net.folder / "a.json").unlink(missing_ok=True)
         done = net.cli("submit", "a", "bundle", "--key", "a.key", "--proof", "a.json")
         blocks[done["got"]["id"]] = rules.sha256(recipe)
+        roots.append(bytes.fromhex(done["got"]["header"]["chunk_root"]))
+
+    def has_every_chunk(validator: Server) -> bool:
+        disk = b"".join(it.read_bytes() for it in validator.data.glob("chunks/*"))
+        return all(root in disk for root in roots)
+
     for validator in net.v:
+        # Three are enough to save a block, and the fourth may get its chunk only by repair.
+        until("it has every chunk", lambda it=validator: has_every_chunk(it))
         until("it has the ruling", lambda it=validator: net.ask(it, "/v1/chains/a/final/3")["status"] == 200)
     each(lambda it: it.kill(signal.SIGTERM), net.v)
     return blocks
@@ -45,19 +53,27 @@ def bundles(net: Net, server: Server, blocks: dict[str, str]) -> dict[str, Any]:
 
 @case("landing")
 def revived_disks_are_replaced(net: Net) -> bool:
-    """Bugs 4014 and 4027. One disk lacks data at the revival, and then each is replaced once the last is ready."""
+    """Bugs 4014 and 4027. Two disks lack their data at the revival. Once they are ready, the other two lose theirs."""
     blocks = stop_with_blocks(net)
-    net.v[3].lose("chunks", "archive")
+    lacking, holders = net.v[:2], net.v[2:]
+    each(lambda it: it.lose("chunks", "archive"), lacking)
     revive(net, net.v)
-    net.v[2].damage("flip", "estate/index", flips=1)
-    start_all(net)
-    for validator in net.v[:3]:
-        # A new disk waits most of a minute for its earlier votes to lapse, so only one is lost whole.
-        validator.wipe() if validator is net.v[1] else validator.lose("estate")
-        validator.start()
+    holders[0].damage("flip", "estate/index", flips=1)
+    each(Server.start, net.v[:3])
+
+    def status() -> Any:
+        return net.ask(lacking[0], "/v1/status")["got"] or {}
+
+    until("the successor runs", lambda: status().get("height", 0) > 20 and status().get("synced"))
+    assert status()["validator"]["chunks_missing"] and net.ask(lacking[0], "/readyz")["status"] == 503
+    holders[1].start()
+    for validator in lacking:
         until_ready(net, validator)
-    finals = [settled_answer(net, net.v[3], f"/v1/chains/a/final/{number}")["got"] for number in (1, 2, 3)]
-    return [it["ruling"]["block"] for it in finals] == list(blocks) and bundles(net, net.v[0], blocks) == blocks
+    holders[0].wipe(), holders[1].lose("estate")
+    each(Server.start, holders), until_ready(net, holders[0])
+    assert (holders[0].data / "estate/records").stat().st_size > 3 * 10_000, "it is ready without its chunks"
+    finals = [settled_answer(net, holders[0], f"/v1/chains/a/final/{number}")["got"] for number in (1, 2, 3)]
+    return [it["ruling"]["block"] for it in finals] == list(blocks) and bundles(net, holders[0], blocks) == blocks
 
 
 @case("landing")
@@ -125,9 +141,19 @@ def join_after_a_full_disk(net: Net) -> bool:
     told = [join(net, net.v[0], *options), join(net, net.v[1], *options, "--data", net.folder / "larger")]
     assert all((validator.home / it["data"] / "log-record").exists() for validator, it in zip(net.v, told)), "fenced"
 
+    for validator in net.v[:2]:
+        validator.start()
+        until("it runs", lambda it=validator: net.ask(it, "/v1/status")["status"] == 200)
+    each(Server.kill, net.v)
     account, _ = revive(net, net.v, folder="again")
     assert account["tips"]["a"] == [3, list(blocks)[2]], account
     start_all(net)
     net.must("change", "status", "--genesis", net.genesis, "--save", "saved.json")  # Bug 4040.
     assert net.cli("submit", "a", "bundle", "--key", "a.key", genesis="saved.json")["got"]["number"] == 4
+    assert bundles(net, net.v[0], blocks) == blocks
+
+    # Bug 4240. These are as if founded without their old disks.
+    each(Server.kill, net.v), each(lambda it: it.lose("estate"), net.v)
+    each(lambda it: join(net, it, "--folder", meeting(net, "again")), net.v[:2])
+    each(Server.start, net.v)
     return bundles(net, net.v[0], blocks) == blocks
