@@ -91,6 +91,23 @@ impl Chain {
         self.granted_through().map_or(0, |through| through.saturating_sub(self.included.number))
     }
 
+    /// The blocks of its next turn.
+    fn wanted(&self) -> u64 {
+        self.deepest_grant().saturating_sub(self.unused_grants()).min(self.blocks_in(TURN_MS))
+    }
+
+    /// Grants that turn, which begins at `turn_ms`, and gives its work.
+    fn grant_turn(&mut self, turn_ms: u64, time_ms: u64) -> Work {
+        let blocks = self.wanted();
+        let granted_ms = blocks * u64::from(self.interval_ms);
+        if let Some(ration) = &mut self.loan.ration {
+            ration.through = ration.through.saturating_add(blocks);
+            ration.turn_ms = turn_ms + granted_ms;
+            (ration.newest, ration.awaited_until_ms) = (blocks, time_ms + AWAITED_MS);
+        }
+        self.floor_for(granted_ms)
+    }
+
     /// What it reserves in this time, in [`GRAINS`].
     fn floor_for(&self, ms: u64) -> Work {
         Work::mean(&self.reserved()).times(ms.saturating_mul(GRAINS)).part(self.interval_ms.into())
@@ -212,12 +229,16 @@ impl State {
         }
     }
 
-    /// Its pending blocks, and the grants that it will probably use.
-    fn awaited(&self, chain: &Chain) -> Work {
+    /// Its pending blocks, and the grants that it will probably use, as a time of its reservation.
+    fn awaited_ms(&self, chain: &Chain) -> u64 {
         let fresh = chain.loan.ration.filter(|it| self.time_ms < it.awaited_until_ms);
         let likely = fresh.map_or(0, |it| it.newest + chain.serials.len() as u64);
         let blocks = chain.unused_grants().min(likely);
-        chain.floor_for(self.pending_weight_ms(chain) + blocks * u64::from(chain.interval_ms))
+        self.pending_weight_ms(chain) + blocks * u64::from(chain.interval_ms)
+    }
+
+    fn awaited(&self, chain: &Chain) -> Work {
+        chain.floor_for(self.awaited_ms(chain))
     }
 
     /// Serves the chain that has had least for its reservation, again and again. Gives whether the room was
@@ -226,16 +247,10 @@ impl State {
         let (floors, time_ms) = (Floors::of(self), self.time_ms);
         let room_us = self.cleared_us(&floors, horizon_ms);
         let mut taken_us = floors.us(self.chains().map(|chain| self.awaited(chain)).sum());
-        let wanted = |chain: &Chain| {
-            chain
-                .deepest_grant()
-                .saturating_sub(chain.unused_grants())
-                .min(chain.blocks_in(TURN_MS))
-        };
         // Idleness saves up no turns. Among equals, the chain with least pending goes first.
         let place = |chain: &Chain, at: usize| {
             let turn_ms = chain.loan.ration?.turn_ms;
-            (wanted(chain) > 0).then_some(Reverse((turn_ms, chain.deepest_grant(), at)))
+            (chain.wanted() > 0).then_some(Reverse((turn_ms, chain.deepest_grant(), at)))
         };
         let mut turns =
             BinaryHeap::from_iter(self.chains().zip(0..).filter_map(|it| place(it.0, it.1)));
@@ -243,19 +258,43 @@ impl State {
             && let Some(Reverse((turn_ms, _, at))) = turns.pop()
         {
             let chain = self.edit_chain(&names[at]);
-            let blocks = wanted(chain);
-            let granted_ms = blocks * u64::from(chain.interval_ms);
             last_turn_ms = last_turn_ms.max(turn_ms);
-            if let Some(ration) = &mut chain.loan.ration {
-                ration.through = ration.through.saturating_add(blocks);
-                ration.turn_ms = last_turn_ms + granted_ms;
-                (ration.newest, ration.awaited_until_ms) = (blocks, time_ms + AWAITED_MS);
-            }
-            taken_us += floors.us(chain.floor_for(granted_ms));
+            taken_us += floors.us(chain.grant_turn(last_turn_ms, time_ms));
             turns.extend(place(chain, at));
         }
         self.meter.shortage.turn_ms = Some(last_turn_ms);
-        turns.is_empty()
+        let are_all_served = turns.is_empty();
+        let waiting = std::iter::from_fn(|| turns.pop()).map(|Reverse((.., at))| &names[at]);
+        self.pass_backlogs(waiting, &floors, room_us, last_turn_ms);
+        are_all_served
+    }
+
+    /// Credits and lying backers let chains bring more than their turns, and a block can be stuck. That must
+    /// not shut out a chain that has had less, and has nothing under way. So for its one turn, no other
+    /// chain counts for more than one either.
+    fn pass_backlogs<'a>(
+        &mut self,
+        waiting: impl Iterator<Item = &'a ChainName>,
+        floors: &Floors,
+        room_us: u64,
+        last_turn_ms: u64,
+    ) {
+        let one_turn_ms = |chain: &Chain| chain.blocks_in(TURN_MS) * u64::from(chain.interval_ms);
+        let ahead = self.chains().filter(|it| self.pending_weight_ms(it) > one_turn_ms(it));
+        let Some(front_ms) = ahead.filter_map(|it| Some(it.loan.ration?.turn_ms)).max() else {
+            return;
+        };
+        let first = |chain: &Chain| chain.floor_for(self.awaited_ms(chain).min(one_turn_ms(chain)));
+        let (mut taken_us, time_ms) = (floors.us(self.chains().map(first).sum()), self.time_ms);
+        for name in waiting {
+            let chain = &self.chains[name];
+            let turn_ms = chain.loan.ration.map_or(u64::MAX, |it| it.turn_ms.max(last_turn_ms));
+            if taken_us >= room_us || turn_ms >= front_ms {
+                break;
+            } else if chain.serials.is_empty() && chain.unused_grants() == 0 {
+                taken_us += floors.us(self.edit_chain(name).grant_turn(turn_ms, time_ms));
+            }
+        }
     }
 }
 

@@ -177,8 +177,8 @@ fn it_ends_soon_after_the_last_word_whatever_is_pending() {
     assert!(!idle.net.state.is_in_shortage());
 }
 
+/// Bug 4200.
 #[test]
-#[should_panic(expected = "no turn for the others")] // Open bug 4200.
 fn one_chains_stuck_blocks_leave_the_others_a_turn() {
     let mut net = network();
     (0..5).for_each(|_| _ = net.include(&chain(0)));

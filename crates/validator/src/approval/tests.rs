@@ -295,7 +295,11 @@ fn an_overdue_block_is_checked_by_validators_whom_no_secret_gives_away() {
         let volunteers = !is_overloaded && !is_stalled;
         assert_eq!(assignments.unmet().count(), usize::from(volunteers));
         h.record(block.id, Verdict::Valid);
-        assert_eq!(told(&mut h, &mut assignments)[1].len(), 5 * usize::from(volunteers));
+        // A backer may be in the team of three.
+        let [_, approved_to] = told(&mut h, &mut assignments);
+        let with_backers = |team| sorted(&[&candidates(team)[..3], &block.backers].concat());
+        let is_a_team = (0..32).any(|team| approved_to == with_backers(team));
+        assert!(if volunteers { is_a_team } else { approved_to.is_empty() }, "{approved_to:?}");
     }
 }
 
