@@ -18,7 +18,7 @@ const WHOLE: &str = "a ledger hides no account";
 /// Every account, as of some block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
-    state: State,
+    pub(crate) state: State,
     last_transfer: Option<Transfer>,
     /// In the file they follow the rest, if the chain has any.
     #[borsh(skip)]
@@ -95,11 +95,16 @@ impl Ledger {
         ))
     }
 
-    /// The body of a block that takes these messages at this time.
+    /// The body of a block that takes these messages at this time. The rules would destroy a refund
+    /// that its account has no room for, so that one waits, with its sender's later messages.
     ///
     /// # Errors
-    /// If this chain has no partners.
-    pub fn reception(&self, arrivals: Vec<Arrival>, time_ms: u64) -> Result<Vec<u8>, Error> {
+    /// If this chain has no partners, or all must wait.
+    pub fn reception(&self, offered: Vec<Arrival>, time_ms: u64) -> Result<Vec<u8>, Error> {
+        let arrivals = self.intake(&offered, time_ms, |_| true)?.arrivals;
+        if let Some((from, _)) = offered.first().filter(|_| arrivals.is_empty()) {
+            return Err(Error::NoRoom(from.clone()));
+        }
         Ok(self
             .body(Vec::new(), Some(Abroad { arrivals, time_ms: Some(time_ms), ..self.abroad()? })))
     }

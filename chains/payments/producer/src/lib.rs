@@ -9,6 +9,7 @@
 
 mod files;
 mod gateway;
+mod intake;
 mod ledger;
 mod receipt;
 mod store;
@@ -64,6 +65,20 @@ pub enum Error {
     /// The payment has been honoured, and this file records that.
     #[error("this payment was accepted before; {} records that", .0.display())]
     Accepted(std::path::PathBuf),
+    /// A payment could not be told of.
+    #[error("cannot write the output: {0}")]
+    Output(std::io::Error),
+    /// A payment has not passed, and its record could not be taken back.
+    #[error("this payment has not passed; remove {} and try again: {cause}", path.display())]
+    Spent {
+        /// The record.
+        path: std::path::PathBuf,
+        /// Why it stays.
+        cause: std::io::Error,
+    },
+    /// Every sender's next message is a refund that the rules would destroy.
+    #[error("nothing was received: a refund from {0} waits until its account has room for it")]
+    NoRoom(String),
     /// No final block of the chain starts from the ledger's head.
     #[error(
         "this ledger is not the chain's, or the gateway is behind it: was the chain registered with its first head?"

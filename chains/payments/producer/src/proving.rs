@@ -8,7 +8,7 @@ use lattice_payments::{Payment, Receipt};
 use lattice_protocol::{BlockId, ChainName, ValidatorSet, parse_exactly};
 use serde_json::json;
 
-use crate::{Connection, Report, account, write};
+use crate::{Connection, Report, Say, account, write};
 
 /// Write a receipt: a file that proves one payment to anybody who has the genesis
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ impl Prove {
 }
 
 impl Verify {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self, say: impl Say) -> Result<()> {
         let read = |path: &PathBuf| {
             lattice_files::read_text(path)
                 .with_context(|| format!("cannot read {}", path.display()))
@@ -78,14 +78,13 @@ impl Verify {
             && self.to.is_none_or(|it| it == *to)
             && self.amount.is_none_or(|it| it == *amount);
         ensure!(is_meant, "the receipt is of another payment: {}", report.0);
-        if !self.no_record {
-            // In the working directory, a receipt would pass again from any other.
-            let home = || Some(std::env::home_dir()?.join(".lattice-payments/accepted"));
-            let folder = self.accepted.or_else(home);
-            payment
-                .accept(&self.chain, &folder.context("there is no home, so give --accepted")?)?;
+        if self.no_record {
+            return Ok(say(report)?);
         }
-        Ok(report)
+        // In the working directory, a receipt would pass again from any other.
+        let home = || Some(std::env::home_dir()?.join(".lattice-payments/accepted"));
+        let folder = self.accepted.or_else(home).context("there is no home, so give --accepted")?;
+        Ok(payment.accept(&self.chain, &folder, || say(report))?)
     }
 }
 

@@ -38,21 +38,33 @@ pub struct Payment {
 
 impl Payment {
     /// Records in `folder` that it is honoured, so that no receipt of it passes again. Of any number of
-    /// processes only one succeeds, and only once its record is on disk.
+    /// processes only one gets to `tell` of it, and only once its record is on disk.
     ///
     /// # Errors
-    /// If it was accepted before, or cannot be recorded.
-    pub fn accept(&self, chain: &ChainName, folder: &Path) -> Result<(), Error> {
+    /// If it was accepted before. Or if it cannot be recorded or told of, and it is then not used up.
+    pub fn accept(
+        &self,
+        chain: &ChainName,
+        folder: &Path,
+        tell: impl FnOnce() -> std::io::Result<()>,
+    ) -> Result<(), Error> {
         let [currency, from] = [&self.currency, &self.transfer.from].map(hex::encode);
         let path = folder.join(format!("{chain}.{currency}.{from}.{}", self.transfer.nonce));
-        match files::write(&path, b"", Existing::Keep) {
+        // A write can fail before or after its file has the name, and another's record must stay.
+        let mark = hex::encode(rand::random::<[u8; 16]>());
+        let told = match files::write(&path, mark.as_bytes(), Existing::Keep) {
             Err(Error::File { path, cause })
                 if cause.kind() == ErrorKind::AlreadyExists && path.is_file() =>
             {
-                Err(Error::Accepted(path))
+                return Err(Error::Accepted(path));
             }
-            recorded => recorded,
+            recorded => recorded.and_then(|()| tell().map_err(Error::Output)),
+        };
+        if told.is_err() && std::fs::read(&path).is_ok_and(|it| it == mark.as_bytes()) {
+            std::fs::remove_file(&path).map_err(|cause| Error::Spent { path, cause })?;
+            _ = lattice_files::sync(folder);
         }
+        told
     }
 }
 
@@ -165,6 +177,29 @@ mod tests {
         });
         for bundle in flipped.chain([Vec::new(), [&good.bundle[..], &[0]].concat()]) {
             assert_eq!(verify(&Receipt { bundle, ..good.clone() }), Err(BadReceipt::OtherBundle));
+        }
+    }
+
+    /// Bug 4226.
+    #[test]
+    fn a_payment_that_has_not_passed_is_not_used_up() {
+        use lattice_files::testing::{Fault, cut_power, follow, set_fault};
+        let (folder, (receipt, _)) =
+            (tempfile::tempdir().unwrap(), receipt(&mut Net::new(4, 1), None));
+        let (folder, payment) = (folder.path(), receipt.claim().unwrap());
+        follow(folder);
+        set_fault(folder, Some(Fault::Full));
+        let unsynced = payment.accept(&chain(0), folder, || panic!("it is not on disk"));
+        assert!(matches!(unsynced, Err(Error::File { .. })), "{unsynced:?}");
+        set_fault(folder, None);
+        let untold = payment.accept(&chain(0), folder, || Err(ErrorKind::StorageFull.into()));
+        assert!(matches!(untold, Err(Error::Output(_))), "{untold:?}");
+        cut_power(folder);
+        payment.accept(&chain(0), folder, || Ok(())).unwrap();
+        for fault in [Some(Fault::Full), None] {
+            set_fault(folder, fault);
+            let again = payment.accept(&chain(0), folder, || panic!("it has passed twice"));
+            assert!(matches!(again, Err(Error::Accepted(_))), "{again:?}");
         }
     }
 

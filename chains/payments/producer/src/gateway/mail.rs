@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 
 use super::{Gateway, Tip};
@@ -87,20 +87,30 @@ impl Gateway {
         Ok(Inbox { time_ms, arrivals: arrivals.collect(), held_up: peers, senders: fetched })
     }
 
+    /// Whether the gateway turns this body away for now, as when its messages have no room. It asks once,
+    /// and hands nothing in.
+    pub async fn lacks_room(&self, parent: &Tip, body: Vec<u8>) -> bool {
+        let path = self.preparation(parent, &body).filter(|_| self.vet_path().is_ok());
+        let Some(path) = path else { return false };
+        let answer = self.request(Method::POST, &path).body(body).send().await;
+        answer.is_ok_and(|it| it.status() == StatusCode::TOO_MANY_REQUESTS)
+    }
+
     /// The bundle for a body. If an earlier try has handed that body in, it is the same bundle.
     pub(super) async fn prepare(&self, parent: &Tip, body: Vec<u8>) -> Result<Vec<u8>, Error> {
-        let Ok((_, Some(abroad))) = Bundle::read(&body) else { return Ok(body) };
+        let Some(path) = self.preparation(parent, &body) else { return Ok(body) };
+        let answer = self.send(|| self.request(Method::POST, &path).body(body.clone())).await?;
+        Ok(answer.bytes().await?.into())
+    }
+
+    /// The path that prepares this body, if it has mail.
+    fn preparation(&self, parent: &Tip, body: &[u8]) -> Option<String> {
+        let abroad = Bundle::read(body).ok()?.1?;
         let mut counts = BTreeMap::new();
         abroad.arrivals.iter().for_each(|(from, _)| *counts.entry(from).or_insert(0) += 1);
         let take =
             Vec::from_iter(counts.iter().map(|(from, count)| format!("{from}:{count}"))).join(",");
         let time = abroad.time_ms.map(|ms| format!("&time_ms={ms}")).unwrap_or_default();
-        let path = format!("chains/{}/prepare?parent={}&take={take}{time}", self.chain, parent.id);
-        Ok(self
-            .send(|| self.request(Method::POST, &path).body(body.clone()))
-            .await?
-            .bytes()
-            .await?
-            .into())
+        Some(format!("chains/{}/prepare?parent={}&take={take}{time}", self.chain, parent.id))
     }
 }
