@@ -117,26 +117,26 @@ impl State {
         }));
     }
 
+    /// For good, since the roll that it was called from may not stand when turns go on.
+    pub(super) fn end_attempt(&mut self) {
+        self.changes.turns.attempt.iter_mut().for_each(|it| it.edit().ends_ms = 0);
+    }
+
     fn edit_attempt(&mut self) -> &mut Attempt {
         self.changes.turns.attempt.as_mut().expect("it was vetted").edit()
     }
 
     /// Once a successor is adopted, its attempt stays for those who come late.
-    pub(super) fn live_attempt(&self, validator_set: &ValidatorSet) -> Option<&Attempt> {
-        self.changes.turns.attempt.as_deref().filter(|it| {
-            self.vet_roll_is_here().is_err()
-                || self.now.steady_ms < it.ends_ms && !self.is_held(validator_set)
-        })
+    pub(super) fn live_attempt(&self) -> Option<&Attempt> {
+        self.changes
+            .turns
+            .attempt
+            .as_deref()
+            .filter(|it| self.vet_roll_is_here().is_err() || self.now.steady_ms < it.ends_ms)
     }
 
-    fn named_attempt(
-        &self,
-        validator_set: &ValidatorSet,
-        name: Digest,
-    ) -> Result<&Attempt, Rejection> {
-        self.live_attempt(validator_set)
-            .filter(|it| it.next.hash() == name)
-            .ok_or(Rejection::Obsolete)
+    fn named_attempt(&self, name: Digest) -> Result<&Attempt, Rejection> {
+        self.live_attempt().filter(|it| it.next.hash() == name).ok_or(Rejection::Obsolete)
     }
 
     /// The height whose beacon is to rank the dealers.
@@ -157,7 +157,7 @@ impl State {
         validator_set: &ValidatorSet,
         new: &Dealing,
     ) -> Result<(), Rejection> {
-        let attempt = self.named_attempt(validator_set, new.attempt)?;
+        let attempt = self.named_attempt(new.attempt)?;
         let players = attempt.thresholds();
         if self.is_disabled(new.dealer) {
             Err(Rejection::Disabled(new.dealer))
@@ -181,7 +181,7 @@ impl State {
         signed: &KeySigned<Acks>,
     ) -> Result<(), Rejection> {
         let (attempt, Acks { player, dealers, subject }) =
-            (self.live_attempt(validator_set).ok_or(Rejection::Obsolete)?, &signed.body);
+            (self.live_attempt().ok_or(Rejection::Obsolete)?, &signed.body);
         if attempt.players.get(usize::from(*player)) != Some(&signed.key) {
             return Err(Rejection::Unauthorised("player"));
         }
@@ -200,12 +200,8 @@ impl State {
         is_true.then_some(()).ok_or(Rejection::Obsolete)
     }
 
-    pub(super) fn vet_reveal(
-        &self,
-        validator_set: &ValidatorSet,
-        new: &Reveal,
-    ) -> Result<(), Rejection> {
-        let attempt = self.named_attempt(validator_set, new.attempt)?;
+    pub(super) fn vet_reveal(&self, new: &Reveal) -> Result<(), Rejection> {
+        let attempt = self.named_attempt(new.attempt)?;
         let filed = attempt.by(new.dealer).ok_or(Rejection::Awaits("its dealing"))?;
         let (players, count) = (attempt.thresholds(), new.players.len());
         if filed.reveal.is_some() {
@@ -224,7 +220,7 @@ impl State {
     }
 
     pub(super) fn attempt_info(&self, validator_set: &ValidatorSet) -> Option<AttemptInfo> {
-        let (attempt, now_ms) = (self.live_attempt(validator_set)?, self.now.steady_ms);
+        let (attempt, now_ms) = (self.live_attempt()?, self.now.steady_ms);
         let dealt = |it: &Filed| Dealt {
             dealer: it.dealer,
             dealing: it.dealing.hash(),

@@ -200,8 +200,11 @@ impl Draft<'_> {
         }
         let now_ms = self.state.roll_ms();
         let own = self.state.changes.turns.roll.edit().standings.entry(validator).or_default();
-        (own.number, own.dismissed_ms) = (number, None);
-        own.paid_ms = own.paid_ms.max(now_ms) + request_price_ms(self.validator_set.params());
+        own.number = number;
+        // An answer is free, or the registrar could use up the requests that hold its admissions up.
+        if own.dismissed_ms.take().is_none() || wish != Wish::Here {
+            own.paid_ms = own.paid_ms.max(now_ms) + request_price_ms(self.validator_set.params());
+        }
         // Whoever repeats a wish keeps its place in the queue.
         let mut plan = |plan| {
             if own.plan != plan {
@@ -217,6 +220,9 @@ impl Draft<'_> {
                 own.accepts = terms.map(|terms| (terms, now_ms));
             }
             Wish::Accept(_) | Wish::Here => {}
+        }
+        if self.state.is_held(self.validator_set) {
+            self.state.end_attempt();
         }
         Ok(())
     }

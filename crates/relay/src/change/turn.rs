@@ -75,7 +75,7 @@ impl State {
         let retentions = self.changes.turns.open_ms / validator_set.params().retention_ms;
         let may_begin = (retentions > 0 || validator_set.seats().is_none())
             && self.vet_roll_is_here().is_ok()
-            && self.live_attempt(validator_set).is_none()
+            && self.live_attempt().is_none()
             && !self.is_held(validator_set);
         let number = self.next_attempt();
         let differs = || {
@@ -102,7 +102,7 @@ impl State {
             Step::Call(_) => Err(Rejection::Obsolete),
             Step::Dealing(signed) => self.vet_dealing(validator_set, &signed.body),
             Step::Acks(signed) => self.vet_acks(validator_set, signed),
-            Step::Reveal(signed) => self.vet_reveal(validator_set, &signed.body),
+            Step::Reveal(signed) => self.vet_reveal(&signed.body),
         }
     }
 

@@ -102,6 +102,37 @@ fn an_admission_is_public_for_a_day_and_over_a_third_can_hold_it_up() {
     assert!(info.is_held && info.due.is_none() && info.attempt.is_none());
 }
 
+/// Bug 4244.
+#[test]
+fn a_hold_ends_the_attempt_so_that_a_revoked_admission_never_counts() {
+    let mut net = Net::new(4, 0);
+    decree(&mut net, Act::Admit(card(&seed(0))));
+    net.skip(DAY);
+    let first = call(&mut net).unwrap();
+    ask(&mut net, 0..2, Wish::Hold(true));
+    let mut doubted = net.clone();
+    decree(&mut doubted, Act::Revoke(seed(0).identity().public()));
+    ask(&mut doubted, 0..2, Wish::Hold(false));
+    let info = doubted.state.turn_info(&doubted.validator_set);
+    assert!(!info.is_held && info.due.is_none() && info.attempt.is_none());
+
+    ask(&mut net, [0], Wish::Hold(false));
+    assert_eq!(call(&mut net), Some(Next { attempt: first.attempt + 1, ..first }));
+}
+
+/// Bug 4250.
+#[test]
+fn answers_to_dismissals_leave_a_validator_all_its_requests() {
+    let mut net = Net::new(4, 0);
+    let key = key(&net, 0);
+    for _ in 0..16 {
+        decree(&mut net, Act::Dismiss(key));
+        ask(&mut net, [0], Wish::Here);
+    }
+    (0..8).for_each(|_| ask(&mut net, [0], Wish::Hold(true)));
+    assert!(matches!(rejection(&net, net.request(0, Wish::Here)), Rejection::Awaits(_)));
+}
+
 #[test]
 fn no_false_or_borrowed_card_gets_onto_the_roll() {
     let net = Net::new(4, 0);
