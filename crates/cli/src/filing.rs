@@ -8,7 +8,7 @@ use crate::{
 use anyhow::{Context, bail, ensure};
 use lattice_client::{Client, Code};
 use lattice_protocol::{
-    Change, KeySigned, Seed, Signed, SigningKey, ValidatorSet,
+    Change, KeySigned, PublicKey, Seed, Signed, SigningKey, ValidatorSet,
     turn::{Act, Decree, Request, Roll, Standing, Step, Wish},
 };
 use lattice_service::Layout;
@@ -106,7 +106,7 @@ impl Operator {
     /// Files what `wish` gives for the key that has the seat, unless that `is_moot` in the newest epoch.
     pub fn request(
         &self,
-        wish: impl Fn(&Seed) -> Wish,
+        wish: impl Fn(&Seed, &Standing) -> Wish,
         is_as_wished: impl Fn(&Standing, &Wish) -> bool,
         is_moot: impl Fn(&ValidatorSet) -> bool,
     ) -> anyhow::Result<()> {
@@ -119,7 +119,8 @@ impl Operator {
                 seeds.iter().find_map(|it| Some((epoch.index_of(&it.identity().public())?, it)));
             let (validator, seed) =
                 seat.with_context(|| format!("your key has no seat in epoch {}", epoch.epoch()))?;
-            let (own, wish) = (roll.standing(validator), wish(seed));
+            let own = roll.standing(validator);
+            let wish = wish(seed, &own);
             let is_as_wished = is_as_wished(&own, &wish);
             let request = Request { validator, number: own.number.saturating_add(1), wish };
             let next = Step::Request(Signed::new(epoch, &seed.identity(), request));
@@ -129,7 +130,21 @@ impl Operator {
     }
 }
 
-/// The same for the registrar, whose key is in the file `key`. `is_done` gives `None` if the act is moot.
+/// Whether one of these keys has a seat, or is on its way to one. It waits through outages.
+pub async fn is_expected(client: &Client, keys: &[PublicKey]) -> bool {
+    let asking = async {
+        loop {
+            let client = client.clone().newest().await;
+            match telling_outages(&client, client.expects(keys)).await {
+                Ok(is_expected) => return is_expected,
+                Err(_) => tokio::time::sleep(PAUSE).await,
+            }
+        }
+    };
+    waiting(|| "waiting for the relay chain".into(), asking).await
+}
+
+/// Files an act of the registrar, whose key is in the file `key`. `is_done` gives `None` if the act is moot.
 pub fn decree(
     (network, key): (&Network, &Path),
     act: Act,

@@ -3,8 +3,8 @@
 use crate::{Client, Error};
 use bytes::Bytes;
 use lattice_protocol::{
-    Digest, ValidatorIndex,
-    turn::{TurnInfo, part_digest},
+    Digest, PublicKey, ValidatorIndex, decode,
+    turn::{Next, TurnInfo, part_digest},
 };
 
 /// A dealing among the most validators, or the cards and moves of a turn.
@@ -19,6 +19,25 @@ impl Client {
     /// The `part` of that which a third and one give alike.
     pub async fn turn<P: PartialEq>(&self, part: impl Fn(TurnInfo) -> P) -> Result<P, Error> {
         self.agreed(self.certain(), async |at| self.turn_at(at).await.map(&part)).await
+    }
+
+    /// Whether one of these keys has a seat, is admitted, or gets a seat in a turn that has begun.
+    pub async fn expects(&self, keys: &[PublicKey]) -> Result<bool, Error> {
+        let read = |info: TurnInfo| {
+            let is_admitted =
+                info.roll.admissions.iter().any(|it| keys.contains(&it.card.identity));
+            (is_admitted, info.attempt.map(|it| it.next))
+        };
+        if keys.iter().any(|key| self.validator_set().index_of(key).is_some()) {
+            return Ok(true);
+        }
+        match self.turn(read).await? {
+            (false, Some(attempt)) => {
+                let next: Next = decode(&self.turn_part(attempt).await?).map_err(Error::lie)?;
+                Ok(next.cards.iter().any(|it| keys.contains(&it.identity)))
+            }
+            (is_admitted, _) => Ok(is_admitted),
+        }
     }
 
     /// The word of any one validator that is synced.

@@ -6,8 +6,9 @@
 
 use crate::Config;
 use lattice_client::{Client, blocking};
+use lattice_names::is_plain_move;
 use lattice_net::Links;
-use lattice_protocol::{Genesis, PhaseInfo, Signed, ValidatorSet};
+use lattice_protocol::{Genesis, Location, PhaseInfo, Signed, ValidatorIndex, ValidatorSet};
 use lattice_validator::Handle;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -47,7 +48,19 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
     let reach = lattice_names::Reach::new(members.iter().map(|it| it.address.clone()));
     let judge = Client::new(validator.validator_set().clone());
     let (mut numbers, mut is_written) = (BTreeMap::new(), true);
+    let mut earlier = Vec::new();
     loop {
+        let path = config.data.join(EARLIER_FILE);
+        let now: Vec<Signed<Location>> = blocking(move || read(&path)).await;
+        if now != earlier {
+            let judge = judge.clone();
+            earlier = now.clone();
+            for (peer, address) in blocking(move || inherited(&judge, &now)).await {
+                if !numbers.contains_key(&peer) && !config.peers.contains_key(&peer) {
+                    mesh.readdress(peer, reach.confine(address));
+                }
+            }
+        }
         for (peer, Signed { body, .. }) in validator.state().locations() {
             if numbers.insert(*peer, body.number) < Some(body.number) {
                 is_written = false;
@@ -69,6 +82,28 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// Where to call those who have moved in the epoch before. A turn's genesis keeps only some moves. Services
+/// file the others again, but without those validators the epoch may have no quorum for that.
+fn inherited(judge: &Client, earlier: &[Signed<Location>]) -> Vec<(ValidatorIndex, String)> {
+    let epoch = judge.validator_set();
+    let Some((old, seats)) =
+        epoch.predecessor().zip(epoch.seats()).filter(|_| epoch.inherits_places())
+    else {
+        return Vec::new();
+    };
+    let moved = |(validator, was): (ValidatorIndex, &Option<ValidatorIndex>)| {
+        let signed = earlier.iter().find(|it| Some(it.body.validator) == *was)?;
+        let (first, to) =
+            (&epoch.member(validator)?.address, Location { validator, ..signed.body.clone() });
+        let is_followed = !is_plain_move(first, &to.address)
+            && to.flaw().is_none()
+            && signed.check(&old).is_ok()
+            && !judge.lacks_consent(&to);
+        Some((validator, if is_followed { to.address } else { first.clone() }))
+    };
+    (0..).zip(&seats.was).filter_map(moved).collect()
 }
 
 /// Keeps the client of the `peers` up with their moves, for as long as `state` gives any. To ask only

@@ -177,6 +177,11 @@ impl Genesis {
 }
 
 impl ValidatorSet {
+    /// Whether a turn has taken its addresses from the last epoch, and no operator has stated them anew.
+    pub fn inherits_places(&self) -> bool {
+        self.revival().is_none() && self.genesis().follows.iter().any(|it| it.shares.is_some())
+    }
+
     /// The [`Succession::version_since`] of this epoch's successor.
     pub fn version_since_after(&self) -> u32 {
         let own = self.lineage.version_since.unwrap_or(1);

@@ -60,6 +60,7 @@ pub async fn serve(service: &Arc<Service>) -> anyhow::Result<()> {
             next = live.linked_successor() => next,
             next = live.follow() => next,
             () = live.outlast() => return Ok(()),
+            never = crate::moves::pass_on(&live) => match never {},
             never = live.take_seats() => match never {},
             never = charters::find(&live, &charter) => match never {},
             never = charters::endorse(&live, charter.subscribe()) => match never {},
@@ -224,7 +225,7 @@ impl Live {
         }
     }
 
-    /// Returns once the operator has asked to leave, has no seat, and all its validators have retired.
+    /// Returns once the operator has asked to leave, has no seat and gets none, and all its validators have retired.
     async fn outlast(&self) {
         let is_done = |service: &Arc<Service>, epoch: &Arc<ValidatorSet>| {
             let running =
@@ -238,7 +239,12 @@ impl Live {
                 && service.validators.all().is_empty()
                 && service.home.key_in(epoch).is_ok_and(|seat| seat.is_none())
         };
-        while !self.at_home(is_done).await {
+        let is_expected = async || {
+            let seeds = self.at_home(|service, _| service.home.seeds()).await.ok()?;
+            let keys = Vec::from_iter(seeds.iter().map(|it| it.identity().public()));
+            self.client.expects(&keys).await.ok()
+        };
+        while !self.at_home(is_done).await || is_expected().await != Some(false) {
             sleep(SEARCH_PAUSE).await;
         }
         tracing::info!("this operator has left, and owes nothing more; destroy its key");

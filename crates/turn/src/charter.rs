@@ -5,7 +5,7 @@ use commonware_cryptography::bls12381::primitives::group::{G2, Scalar};
 use commonware_math::algebra::{Additive, CryptoGroup};
 use lattice_names::is_plain_move;
 use lattice_protocol::{
-    BlsKey, Digest, Genesis, Location, Member, Succession, ValidatorSet, format,
+    BlsKey, Digest, Genesis, Location, Member, Succession, ValidatorIndex, ValidatorSet, format,
     turn::{Next, Player, SealedShares, Settings},
 };
 
@@ -23,12 +23,16 @@ fn may_keep(old: &ValidatorSet, member: &Member, moved: &Location) -> bool {
     !moved.has_new_path(&member.api) && (is_plain || moved.has_consent(old))
 }
 
+fn kept_move<'a>(old: &ValidatorSet, next: &'a Next, of: ValidatorIndex) -> Option<&'a Location> {
+    let (member, mut moves) = (old.member(of)?, next.moves.iter().map(|signed| &signed.body));
+    moves.find(|it| it.validator == of && may_keep(old, member, it))
+}
+
 /// The next validators, where they have moved to.
 pub fn players(old: &ValidatorSet, next: &Next) -> Vec<Player> {
     let mut players = next.players(old);
     for Player { member, was } in &mut players {
-        let mut moves = next.moves.iter().map(|signed| &signed.body);
-        if let Some(to) = moves.find(|it| Some(it.validator) == *was && may_keep(old, member, it)) {
+        if let Some(to) = was.and_then(|was| kept_move(old, next, was)) {
             (member.address, member.api) = (to.address.clone(), to.api.clone());
         }
     }
@@ -47,6 +51,10 @@ pub fn draft(old: &ValidatorSet, next: &Next, players: &[Player]) -> Result<Gene
         );
     };
     params.check().map_err(|why| format!("the accepted terms are unsound: {why}"))?;
+    let mut follows = Succession::after(old, players.iter().map(|it| it.was).collect());
+    for (at, api) in (0..).zip(&mut follows.predecessor_apis) {
+        kept_move(old, next, at).inspect(|to| api.clone_from(&to.api));
+    }
     Ok(Genesis {
         version,
         nonce: Digest::ZERO,
@@ -55,7 +63,7 @@ pub fn draft(old: &ValidatorSet, next: &Next, players: &[Player]) -> Result<Gene
         validators: players.iter().map(|it| it.member.clone()).collect(),
         beacon_key: BlsKey::ZERO,
         chains: Vec::new(),
-        follows: Some(Succession::after(old, players.iter().map(|it| it.was).collect())),
+        follows: Some(follows),
     })
 }
 

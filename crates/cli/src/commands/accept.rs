@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let wish = terms.clone().map(|(_, terms)| terms);
     operator.request(
-        |_| Wish::Accept(wish.clone()),
+        |_, _| Wish::Accept(wish.clone()),
         |own, _| own.accepts.as_ref().map(|it| &it.0) == wish.as_ref(),
         |_| false,
     )?;

@@ -1,5 +1,5 @@
 use crate::{
-    filing::decree,
+    filing::{decree, is_expected},
     network::{self, Network},
 };
 use anyhow::{Context, anyhow, bail, ensure};
@@ -47,6 +47,16 @@ pub fn run(Args { card: path, network, key, undo }: Args) -> anyhow::Result<()> 
         None if undo => Ok(Some(roll.admissions.iter().all(|it| it.card.identity != *identity))),
         None => Ok(Some(roll.admissions.iter().any(|it| it.card == card))),
     })?;
+    if undo {
+        network.run_quietly(async |client, _| {
+            ensure!(
+                !is_expected(client, &[*identity]).await,
+                "the admission is taken back, but a turn with that key has begun. Only `lattice hold`, \
+                 by over a third of the validators, can still stop that"
+            );
+            Ok(())
+        })?;
+    }
     let told = if undo {
         "is not admitted".into()
     } else {

@@ -12,7 +12,7 @@ pub struct Args {
 }
 
 pub fn run(Args { home, undo }: Args) -> anyhow::Result<()> {
-    home.open()?.request(|_| Wish::Hold(!undo), |own, _| own.holds != undo, |_| false)?;
+    home.open()?.request(|_, _| Wish::Hold(!undo), |own, _| own.holds != undo, |_| false)?;
     println!(
         "you hold {}; `lattice roll` shows who does",
         if undo { "no turn up" } else { "turns up" }

@@ -5,7 +5,7 @@ use super::{
 use crate::{network, secrets};
 use anyhow::{Context, bail};
 use lattice_files::{self as files, PUBLIC};
-use lattice_node::keyfile;
+use lattice_node::{Config, keyfile};
 use lattice_protocol::{Seed, turn::Card};
 use lattice_relay::Rejection;
 use lattice_service::Layout;
@@ -39,8 +39,10 @@ pub fn run(Args { home, genesis, validator, api, encrypt, tls }: Args) -> anyhow
     if let Some(what) = place.flaw() {
         bail!(Rejection::OutOfRange(what));
     }
+    let config = Sockets::with(tls).config_at(&place.member(), None);
+    let ports = config.as_ref().ok().map(|it| [it.listen.port(), it.api.port()]);
     if !path.exists() {
-        let config = Sockets::with(tls).config_at(&place.member(), None)?;
+        let config = config?;
         files::make_folder(&home).with_context(|| format!("cannot make {}", home.display()))?;
         if !home.join(&config.keys).exists() {
             let passphrase = encrypt.then(secrets::new_passphrase).transpose()?;
@@ -52,6 +54,14 @@ pub fn run(Args { home, genesis, validator, api, encrypt, tls }: Args) -> anyhow
     }
     let layout = Layout::of(&home)?;
     layout.learn_of(&epoch)?;
+    let Config { listen, api: served, .. } = &layout.config;
+    // A proxy may be meant, so the file is not changed.
+    if ports.is_some_and(|it| it != [listen.port(), served.port()]) {
+        eprintln!(
+            "{} is kept, and listens at {listen} and {served}; change it unless this card's addresses lead there",
+            path.display()
+        );
+    }
     let (seed, _) = secrets::unlock_seed(&layout.newest_config()?.keys)?;
     layout.note_leaving(false)?;
     println!("{}", serde_json::to_string_pretty(&Card::joining(&seed, validator, api))?);

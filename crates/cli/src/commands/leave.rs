@@ -1,5 +1,9 @@
-use crate::filing::Home;
-use lattice_protocol::turn::{Plan, Wish};
+use crate::filing::{Home, is_expected};
+use anyhow::ensure;
+use lattice_protocol::{
+    ValidatorSet,
+    turn::{Plan, Wish},
+};
 
 /// Give up your seat at a turn. Keep your service running: it ends by itself once it owes nothing
 #[derive(clap::Args)]
@@ -15,14 +19,26 @@ pub fn run(Args { home, undo }: Args) -> anyhow::Result<()> {
     let operator = home.open()?;
     let keys = operator.next_seed()?.into_iter().chain([operator.seed.clone()]);
     let keys = Vec::from_iter(keys.map(|seed| seed.identity().public()));
+    let lacks_seat = |epoch: &ValidatorSet| keys.iter().all(|key| epoch.index_of(key).is_none());
+    let client = &operator.client;
+    ensure!(
+        undo || !lacks_seat(client.validator_set())
+            || !operator.runtime.block_on(is_expected(client, &keys)),
+        "your key is admitted, and has no seat to give up yet. Keep your service running, and repeat this \
+         once you have the seat, or once the registrar has run `lattice admit --undo`"
+    );
     // The service ends only once it has no seat, so this can do no harm if the request fails.
     operator.layout.note_leaving(!undo)?;
     operator.request(
-        |_| if undo { Wish::Stay } else { Wish::Leave },
-        |own, _| own.plan == if undo { Plan::Stay } else { Plan::Leave },
-        |epoch| !undo && keys.iter().all(|key| epoch.index_of(key).is_none()),
+        |_, own| match own.plan {
+            _ if !undo => Wish::Leave,
+            Plan::Rotate(_) => Wish::Here,
+            _ => Wish::Stay,
+        },
+        |own, _| (own.plan == Plan::Leave) != undo,
+        |epoch| !undo && lacks_seat(epoch),
     )?;
-    let (client, size) = (&operator.client, operator.client.validator_set().thresholds().size());
+    let size = client.validator_set().thresholds().size();
     let least = operator.runtime.block_on(client.turn(|info| usize::from(info.roll.least)));
     match undo {
         false if least.is_ok_and(|least| size <= least) => {

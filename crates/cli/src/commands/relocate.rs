@@ -4,7 +4,7 @@ use super::keygen::{host_and_port, url};
 use crate::{network::telling_outages, output::waiting, secrets};
 use anyhow::{bail, ensure};
 use lattice_client::Client;
-use lattice_node::{Identity, read_genesis};
+use lattice_node::{Config, Identity, read_genesis};
 use lattice_protocol::{Change, Location, MAX_MOVES, Signature, Signed};
 use lattice_relay::Rejection;
 use lattice_service::{Layout, Place};
@@ -31,7 +31,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let layout = Layout::around(&args.config)?;
-    let config = layout.newest_config()?;
+    let config = config_for(&layout, &args)?;
     let identity = Identity::new(read_genesis(&config.genesis)?, secrets::read(&config.keys)?)?;
     let has_tls = |api: &String| api.starts_with("https://");
     ensure!(
@@ -78,6 +78,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tokio::runtime::Runtime::new()?.block_on(filing)?;
     println!("validator {validator} is now called at {address} and {api}");
     Ok(())
+}
+
+/// The newest, unless the consent is for an earlier epoch that this home still runs.
+fn config_for(layout: &Layout, args: &Args) -> anyhow::Result<Config> {
+    let later =
+        layout.epochs()?.into_iter().map(|it| Config::load_with(&it.join("config.toml"), |_| None));
+    let is_meant = |config: &Config| {
+        let wish = Location::new(0, 1, args.validator.clone(), args.api.clone());
+        let wish = |validator| Location { validator, consent: args.consent, ..wish.clone() };
+        read_genesis(&config.genesis)
+            .is_ok_and(|epoch| epoch.thresholds().indices().any(|it| wish(it).has_consent(&epoch)))
+    };
+    let mut all = later.flatten().rev().chain([layout.config.clone()]);
+    args.consent.and_then(|_| all.find(is_meant)).map_or_else(|| layout.newest_config(), Ok)
 }
 
 /// Clients judge a URL by the other URLs, and validators an address by the other addresses.

@@ -31,7 +31,15 @@ pub fn run(Args { home }: Args) -> anyhow::Result<()> {
                 },
                 epoch.epoch()
             );
-            if last.is_some() {
+            if let Some(seated) = last {
+                let own = &operator.layout.config.keys;
+                ensure!(
+                    keyfile::read_seed(own, operator.passphrase.as_deref())? == seated,
+                    "your last rotation has not ended: {} has your seat, and replaces {} once the old \
+                     key's epoch has retired. Only a ceremony gives you another key sooner",
+                    path.display(),
+                    own.display()
+                );
                 std::fs::remove_file(&path)?;
             }
             let seed = Seed::random(&mut rand::rng());
@@ -42,7 +50,7 @@ pub fn run(Args { home }: Args) -> anyhow::Result<()> {
     operator.layout.note_leaving(false)?;
     let key = next.identity().public();
     operator.request(
-        |present| Wish::Rotate(Card::replacing(&next, present.identity().public()).into()),
+        |present, _| Wish::Rotate(Card::replacing(&next, present.identity().public()).into()),
         |own, _| matches!(&own.plan, Plan::Rotate(card) if card.identity == key),
         |epoch| epoch.index_of(&key).is_some(),
     )?;

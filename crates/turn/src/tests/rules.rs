@@ -119,6 +119,7 @@ fn a_charter_takes_only_the_moves_that_everybody_would_follow_and_nobody_can_alt
     world.net.skip(7 * 60_000);
     let mut genesis = world.charter().genesis().clone();
     assert_eq!(genesis.apis(), ["http://203.0.113.1", "", "", "http://10.0.0.2", "", "", ""]);
+    assert_eq!(genesis.follows.as_ref().unwrap().predecessor_apis, genesis.apis(), "bug 4249");
     genesis.follows.as_mut().unwrap().shares.as_mut().unwrap().locks.pop();
     assert!(ValidatorSet::new(genesis).is_err());
 }
