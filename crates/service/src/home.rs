@@ -1,8 +1,9 @@
 //! What the service writes in its home: each epoch's validator, from its founding to its end.
 
 use crate::{
+    charters,
     layout::{CONFIG, KEY, Layout, found, number_of},
-    programs,
+    moves, programs,
 };
 use anyhow::{Context, bail, ensure};
 use lattice_files::{self as files, PUBLIC};
@@ -73,6 +74,7 @@ impl Home {
     pub fn seeds(&self) -> anyhow::Result<Vec<Seed>> {
         let Layout { config, .. } = &self.layout;
         let later = self.layout.epochs()?.into_iter().map(|folder| folder.join(KEY));
+        let later = later.chain(charters::ceremony_keys(self)?);
         let (mut known, mut all) = (self.seeds.lock(), Vec::new());
         known.retain(|file, _| file.exists());
         let own = [config.keys.clone(), self.layout.next_key()];
@@ -145,7 +147,7 @@ impl Home {
         // An index in `peers` is one of the genesis that the configuration names.
         let given = (!own.peers.is_empty()).then(|| read_genesis(&own.genesis)).transpose()?;
         let peers = own.peers.iter().filter_map(|(&index, route)| {
-            Some((epoch.index_of(&given.as_ref()?.member(index)?.identity)?, route.clone()))
+            Some((moves::seat_of(given.as_ref()?.member(index)?, epoch)?, route.clone()))
         });
         let (genesis, keys, peers) = ("genesis.json".into(), KEY.into(), peers.collect());
         let compiled = own.compiled.clone().map(std::path::absolute).transpose()?;

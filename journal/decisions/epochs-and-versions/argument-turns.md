@@ -20,7 +20,7 @@ The times are for a retention of a day, and shrink with a shorter one. They coun
 | Disabled | Nobody | Four must remain |
 | Rotate | Both keys | A twentieth each turn. The new key bears the old one's punishment |
 | New *terms*: version, settings, registrar and `least` | Nine tenths, or a quorum for a week | Nobody comes or goes in that turn. A new registrar voids the last one's decrees |
-| Hold | Over a third | No turn goes on |
+| Hold | Over a third | No turn goes on, and an attempt that has begun ends |
 
 Each limit allows at least one, and whoever has waited longest goes first. `least` is two thirds of the most validators that there have been, unless terms set it.
 Nobody comes or goes if [the chains' reservations](../capacity/argument-capacity.md) would then not fit. A newcomer can always take a seat that is given up.
