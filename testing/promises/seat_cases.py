@@ -1,8 +1,8 @@
 """An operator's commands and moves, around a turn. None may cost a seat."""
 
+import shutil
 from collections.abc import Sequence
 
-from acts import each
 from net import Net, Server, at_once
 from postman import until
 from registry import case
@@ -121,8 +121,10 @@ def a_ceremonys_key_gives_the_seat_back(net: Net) -> bool:
     at_once(lambda it: net.must(*join, it.home / "config.toml"), net.v)
     wait_until_seated(net, net.v, 2)
     keep_only_the_backup(own)
-    others = [it for it in own.home.glob("ceremonies/*/*") if it.name != "validator.key"]
-    each(lambda it: it.unlink(missing_ok=True), [*others, own.home / "ceremony.json"])
+    [path] = own.home.glob("ceremonies/*/validator.key")
+    key = path.read_bytes()
+    shutil.rmtree(path.parent), (own.home / "ceremony.json").unlink()
+    path.parent.mkdir(), path.touch(0o600), path.write_bytes(key)
     own.start()
     wait_until_seated(net, [own], 2)
     return True

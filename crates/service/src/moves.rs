@@ -124,7 +124,7 @@ pub fn seat_of(member: &Member, epoch: &ValidatorSet) -> Option<ValidatorIndex> 
 mod tests {
     use super::*;
 
-    fn at(number: u64, host: &str) -> Option<Location> {
+    fn at(number: u16, host: &str) -> Option<Location> {
         Some(Location::new(3, number, format!("{host}:1"), format!("http://{host}")))
     }
 
