@@ -5,12 +5,14 @@ use crate::{
     log::{Draft, QUEUE},
 };
 use lattice_client::{blocking, chunk_root_among};
-use lattice_http::Problem;
+use lattice_http::{Code, Problem};
 use lattice_producer::{Bundle, Event, Job, Output, disk_fails};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// Bundles that are written at once.
 pub(super) const STAGES: usize = 8;
+/// The files that final blocks may still have in the queue. A slow archive would else let it grow without end.
+const MOST_FINAL_FILES: usize = 128;
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
 
 impl Gateway {
@@ -49,6 +51,10 @@ impl Gateway {
         };
         if has_faults {
             return Err(disk_fails());
+        } else if self.log.files_up_to(self.final_number()) >= MOST_FINAL_FILES {
+            let why =
+                format!("{MOST_FINAL_FILES} final blocks wait for their proofs or for the archive");
+            return Err(Code::Busy.because(why).retry_in(250));
         } else if let Some(staged) = staged.filter(|it| it.lock().is_none()) {
             let draft = self.try_disk(bundle.bytes().clone()).await?;
             *staged.lock() = Some(draft);

@@ -225,6 +225,7 @@ impl Gateway {
         self.relay_time(0).await?;
         self.file(letter, usize::MAX).await?;
         self.mend_letters(&from, numbers.clone()).await;
+        self.offer_again(&from).await.then_some(()).ok_or_else(disk_fails)?;
         Ok(Imported { from, first: numbers.start, next: numbers.end })
     }
 

@@ -11,6 +11,7 @@ mod merge;
 mod outbox;
 mod posts;
 mod prepare;
+mod removed;
 mod spare;
 mod store;
 mod tally;
@@ -104,6 +105,7 @@ pub(super) struct Office {
     tallies: Mutex<tally::Tallies>,
     /// The senders whose letters fill their share, so that no more are fetched.
     stuffed: Mutex<BTreeSet<ChainName>>,
+    removed: Mutex<removed::Removed>,
     trays: trays::Trays,
     spares: Mutex<Spares>,
     /// What the chain's keepers last said of its messages.
@@ -160,13 +162,16 @@ impl Gateway {
     ) -> Result<(), DiskError> {
         let store = Store::in_directory(data);
         let load = move |disk: &super::Folder| {
-            Ok((store.load(disk)?, store.tallies(), store.spares(disk)?, store))
+            Ok((store.load(disk)?, store.tallies(), store.spares(disk)?, store.removed(), store))
         };
-        let (held, tallies, spares, store) = self.on_disk(load).await?;
+        let (held, tallies, spares, removed, store) = self.on_disk(load).await?;
         *self.office.tallies.lock() = tallies;
         *self.office.spares.lock() = spares;
+        *self.office.removed.lock() = removed.after(&senders, held.piles.keys());
         self.office.given.get_or_init(|| (store, senders));
         self.office.held.send_replace(Held { awaits_a_backup, ..held });
+        // A full disk must not stop a start.
+        self.write_removed().await;
         Ok(())
     }
 
@@ -363,7 +368,8 @@ impl Gateway {
         let is_aside = move |from: &ChainName| {
             aside.get(from).is_some_and(|it| it.since.elapsed() < ASIDE_TIME)
         };
-        let piles = self.office.held.borrow().piles.clone();
+        let mut piles = self.office.held.borrow().piles.clone();
+        piles.retain(|from, _| !self.office.removed.lock().has(from));
         lattice_client::blocking(move || Offer::new(&piles, &mailbox, &epochs, limits, is_aside))
             .await
     }

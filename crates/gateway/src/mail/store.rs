@@ -12,9 +12,10 @@
 //! | `out/NUMBER` | the letters of the chain's own final block, until their receivers have taken them |
 //! | `out/NUMBER-ID` | those of the envelope `unproven/NUMBER-ID` that the tip has proven |
 //! | `unproven/NUMBER-ID` | the envelope of a block that may be final, until the tip has decided on its messages |
+//! | `senders` | those of the last start, and the former ones whose letters are not offered |
 //! | `tallies` | how far each sender's messages are counted |
 
-use super::{Held, merge::add_received, tally::Tallies};
+use super::{Held, merge::add_received, removed::Removed, tally::Tallies};
 use crate::folder::{DiskError, Folder, at, block_named, unsealed};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -225,6 +226,20 @@ impl Store {
     pub fn keep_tallies(&self, disk: &Folder, all: &Tallies) -> Result<(), DiskError> {
         let _turn = self.mailboxes.lock();
         disk.write(&self.root.join("tallies"), &encode(all))
+    }
+
+    pub fn removed(&self) -> Removed {
+        if_readable(&self.root.join("senders")).unwrap_or_default()
+    }
+
+    /// A gateway that has never had senders needs no file.
+    pub fn keep_removed(&self, disk: &Folder, removed: &Mutex<Removed>) -> Result<(), DiskError> {
+        let _turn = self.mailboxes.lock();
+        let removed = removed.lock().clone();
+        if removed == self.removed() {
+            return Ok(());
+        }
+        disk.write(&self.root.join("senders"), &encode(&removed))
     }
 
     pub fn unproven_path(&self, (number, id): (u64, BlockId)) -> PathBuf {

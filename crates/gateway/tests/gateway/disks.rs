@@ -136,3 +136,35 @@ async fn it_stops_when_its_folder_is_exchanged() {
     let address = gateway.url.strip_prefix("http://").unwrap();
     until(async || tokio::net::TcpStream::connect(address).await.err()).await;
 }
+
+/// Bug 4051. Validators give no proofs, so no final block leaves the queue, as behind a slow archive.
+#[tokio::test]
+async fn final_blocks_that_stay_in_the_queue_hold_posts_back() {
+    let validators = Validators::start(4).await;
+    validators.chain.lock().interval_ms = 10;
+    validators.chain.lock().allowance.interval_ms = 10;
+    let (gateway, mut last) = (validators.gateway().await, serde_json::Value::Null);
+    for _ in 0..128 {
+        let post =
+            async || Some(gateway.patiently("current=false", "a").await).filter(|it| it.0 != 429);
+        last = until(post).await.1;
+    }
+    assert_eq!(last["number"], 128);
+    let header: lattice_protocol::Header = serde_json::from_value(last["header"].clone()).unwrap();
+    {
+        let mut chain = validators.chain.lock();
+        (chain.finalized, chain.included) = (header.tip(), header.tip());
+    }
+    let metrics = async || {
+        gateway.http.get(format!("{}/metrics", gateway.url)).send().await.ok()?.text().await.ok()
+    };
+    until(async || metrics().await.filter(|it| it.contains("final_number 128\n"))).await;
+    let (status, body) = gateway.patiently("", "a").await;
+    assert!(status == 429 && body["detail"].to_string().contains("128 final blocks"), "{body}");
+
+    validators
+        .script(|_, path| no(Code::Expired).filter(|_| matches!(path, ["chains", _, "final", _])));
+    let next =
+        until(async || Some(gateway.patiently("", "a").await).filter(|it| it.0 != 429)).await;
+    assert_eq!((next.0, &next.1["number"]), (200, &serde_json::json!(129)));
+}
