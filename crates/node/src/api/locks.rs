@@ -21,6 +21,27 @@ pub async fn locks(State(api): State<Arc<Api>>) -> Result<Json<Locks>, Problem> 
 }
 
 impl Api {
+    /// This state or a later one, with the rulings on the chain's blocks that this validator has locked. Any quorum has an honest
+    /// member that has locked each block with a quick proof.
+    pub(super) async fn beyond_own_locks(
+        &self,
+        state: Arc<RelayState>,
+        chain: &ChainName,
+    ) -> Result<Arc<RelayState>, Problem> {
+        let (height, numbers) = self.validator.locks().ok_or_else(problems::not_synced)?;
+        let locked = numbers.get(chain).copied().unwrap_or(0);
+        let is_ruled = |state: &RelayState| {
+            let pending = pending(state, Subject::Chain(chain));
+            state.height() >= height && pending.iter().all(|(_, [first, _])| *first > locked)
+        };
+        if is_ruled(&state) {
+            return Ok(state);
+        }
+        let ruled = self.newest_that(self.patience(), |it| is_ruled(&it.state));
+        let ruled = self.limits.waits.take(1)?.hold(ruled).await?;
+        Ok(ruled.ok_or_else(problems::not_synced)?.state.clone())
+    }
+
     fn own_locks(&self) -> Option<Locks> {
         let (height, numbers) =
             self.validator.locks().filter(|_| self.was_current.initialized())?;
@@ -65,7 +86,7 @@ impl Api {
 }
 
 /// The first and last numbers of the subject's pending blocks.
-fn pending(state: &RelayState, subject: Subject) -> Vec<(ChainName, [u64; 2])> {
+pub(super) fn pending(state: &RelayState, subject: Subject) -> Vec<(ChainName, [u64; 2])> {
     let of = |name: &ChainName, [least, most]: [u64; 2]| {
         let chain = state.chain(name)?;
         let [first, last] =
