@@ -158,14 +158,15 @@ impl Gateway {
     /// A body that is prepared twice can get two envelopes.
     async fn may_stand_for(&self, bundle: Bytes, header: Header) -> Result<(), Problem> {
         let epoch = self.client.validator_set().clone();
-        let is_met = move |it: Opened, header: &Header| {
-            Asked::of(&it).is_met_by(header) && it.envelope.verify(&epoch, &header.chain).is_ok()
+        let chain = header.chain.clone();
+        let genuine = move || {
+            let opened = Opened::new(&bundle).ok()?;
+            opened.envelope.verify(&epoch, &chain).is_ok().then(|| Asked::of(&opened))
         };
-        blocking(move || match Opened::new(&bundle).is_ok_and(|it| is_met(it, &header)) {
-            true => Ok(()),
-            false => Err(has_another_envelope(&header)),
-        })
-        .await
+        match blocking(genuine).await {
+            Some(asked) if self.meets(&asked, &header).await => Ok(()),
+            _ => Err(has_another_envelope(&header)),
+        }
     }
 
     /// Waits a little for the rival that `problem` names to be final, and then asks again.
@@ -205,19 +206,22 @@ impl Gateway {
     }
 
     /// What a post is told of the block with which it has ended up.
-    pub(crate) fn verdict(
+    pub(crate) async fn verdict(
+        &self,
         post: &Post,
         asked: Option<Asked>,
         status: BlockStatus,
     ) -> Result<BlockStatus, Problem> {
         let (header, is_twin) = (&status.header, status.replaces.is_some());
         let has_another_head = is_twin && post.wishes.head.is_some_and(|head| head != header.head);
+        let is_unmet = match asked.filter(|_| is_twin && status.stage < Stage::Expired) {
+            Some(asked) => !self.meets(&asked, header).await,
+            None => false,
+        };
         match status.stage {
             Stage::Expired => Err(Code::Expired.because(status.reason.unwrap_or_default())),
             stage if stage > Stage::Expired => Err(failed(status)),
-            _ if is_twin && asked.is_some_and(|it| !it.is_met_by(header)) => {
-                Err(has_another_envelope(header))
-            }
+            _ if is_unmet => Err(has_another_envelope(header)),
             _ if has_another_head && header.mail != post.mail => Err(has_another_envelope(header)),
             Stage::Final if has_another_head => Err(Code::WrongHead
                 .because(format!("its body is final as {}, with another head", status.id))),

@@ -219,7 +219,7 @@ async fn post_block(
             gateway.reached(&status, awaited, end.saturating_duration_since(Instant::now()));
         status = waiting.hold(reached).await.unwrap_or(status);
     }
-    let status = Gateway::verdict(&post, asked, gateway.with_quick_proof(status))?;
+    let status = gateway.verdict(&post, asked, gateway.with_quick_proof(status)).await?;
     let code = if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK };
     let proof = if options.proof {
         waiting.hold(gateway.proof_for(&status)).await.ok().flatten()

@@ -18,7 +18,8 @@ pub const MAX_LETTERS: usize = 128;
 /// The messages of all of a block's letters.
 pub const MAX_TAKEN: usize = 32_768;
 
-pub const MAX_RECEIPTS: usize = 32;
+/// One from each receiver, so that only its own limits keep a block from freeing all that is taken.
+const MAX_RECEIPTS: usize = crate::mailbox::MOST_ROWS;
 
 /// Lets a gateway tell a prepared bundle from a body. Validators go by the header. The byte after it
 /// has the envelope's [`Leeway`], and [`COUNTS`].
@@ -143,13 +144,12 @@ impl Envelope {
         });
     }
 
-    /// If what it sends has no room, it takes as few of the `known` receipts as make room.
-    pub fn make_room(&mut self, known: impl FnOnce(&Ledger) -> Vec<Source>) {
+    /// If what it sends has no room, it takes as few of the `known` receipts as make room. That is told how
+    /// many bytes are lacking.
+    pub fn make_room(&mut self, known: impl FnOnce(&Ledger, u64) -> Vec<Source>) {
         let Ok(Mailbox { mut ledger, .. }) = self.next_mailbox() else { return };
-        if ledger.vet(self.receivers()).is_ok() {
-            return;
-        }
-        let mut known = known(&self.mailbox.ledger);
+        let Err(full) = ledger.vet(self.receivers()) else { return };
+        let mut known = known(&ledger, full.excess());
         known.sort_by_cached_key(|receipt| Reverse(ledger.frees(receipt)));
         for receipt in known.into_iter().take(MAX_RECEIPTS) {
             if ledger.vet(self.receivers()).is_err() && ledger.frees(&receipt) > 0 {

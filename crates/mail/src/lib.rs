@@ -26,7 +26,7 @@ mod spares;
 
 pub use backlog::Backlog;
 pub use depot::{Depot, Firm, keepers};
-pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_RECEIPTS, MAX_TAKEN, Opened};
+pub use envelope::{Cost, Envelope, Leeway, MAX_LETTERS, MAX_TAKEN, Opened};
 pub use finality::Finality;
 pub use ledger::Ledger;
 pub use letter::{Cursor, Lacks, Letter, MAX_IN_A_LETTER, Source};

@@ -90,6 +90,11 @@ pub struct Full {
 }
 
 impl Full {
+    /// To free so many bytes, of any receivers, makes room.
+    pub(crate) fn excess(&self) -> u64 {
+        self.others.saturating_add(self.own.saturating_mul(2)) - ROOM_BYTES as u64
+    }
+
     /// Each receiver leaves as much free as it takes, so a dead one crowds out no other.
     pub(crate) fn vet<'a>(
         loads: &BTreeMap<ChainName, u64>,

@@ -5,14 +5,14 @@ use bytes::Bytes;
 use lattice_executor::Invalid;
 use lattice_mail::{Envelope, Ledger, Leeway, Letter, Mailbox, Offer, Opened, Source};
 use lattice_protocol::{ChainName, Head, Rules};
-use std::{cell::OnceCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap};
 use tokio::runtime::Handle;
 
 /// After so many runs, no further sender is looked for, and the block takes what is known to work.
 const MOST_RUNS: usize = 32;
 
-/// Finds the newest receipts for what a ledger counts.
-type Receipts<'a> = &'a dyn Fn(&Ledger) -> Vec<Source>;
+/// Finds the newest receipts for what a ledger counts, enough to free so many bytes if it can.
+type Receipts<'a> = &'a dyn Fn(&Ledger, u64) -> Vec<Source>;
 
 /// A block that lacks its envelope.
 pub struct Preparation {
@@ -38,7 +38,7 @@ pub struct Prepared {
 impl Preparation {
     /// Runs the rules, and blocks for that long.
     pub fn with_all(&self, runner: &Runner, letters: Vec<Letter>) -> Result<Prepared, RunError> {
-        self.with_receipts(runner, letters, &|_| Vec::new())
+        self.with_receipts(runner, letters, &|_, _| Vec::new())
     }
 
     /// The same. If its messages have no room, it shows some of the `receipts`.
@@ -86,7 +86,7 @@ impl Preparation {
         mut is_invented: impl FnMut(&ChainName) -> bool,
     ) -> Result<Prepared, RunError> {
         let refusal = |block: &Opened| invented(block, &mut is_invented);
-        self.with_most_unless(runner, offer, &|_| Vec::new(), refusal)
+        self.with_most_unless(runner, offer, &|_, _| Vec::new(), refusal)
     }
 
     /// `refusal` says why a block's messages cannot be sent.
@@ -215,9 +215,19 @@ impl Client {
         &self,
         runtime: &Handle,
         chain: &ChainName,
-    ) -> impl Fn(&Ledger) -> Vec<Source> {
-        let found = OnceCell::new();
-        move |ledger| found.get_or_init(|| runtime.block_on(self.receipts(chain, ledger))).clone()
+    ) -> impl Fn(&Ledger, u64) -> Vec<Source> {
+        // The tries of a search share them. Once there were too few, all receivers have been asked.
+        let known = RefCell::new((Vec::new(), false));
+        move |ledger, bytes| {
+            let is_enough =
+                |all: &[Source]| all.iter().map(|it| ledger.frees(it)).sum::<u64>() >= bytes;
+            let (found, is_all) = &mut *known.borrow_mut();
+            if !*is_all && !is_enough(found) {
+                *found = runtime.block_on(self.receipts(chain, ledger, bytes));
+                *is_all = !is_enough(found);
+            }
+            found.clone()
+        }
     }
 
     /// Fails unless all these chains are registered, since the relay chain would refuse their sender.

@@ -5,7 +5,7 @@
 
 use crate::{Client, Code, Error, past::is_absent};
 use futures::{StreamExt, stream};
-use lattice_mail::{Cursor, Ledger, MAX_RECEIPTS, Opened, Room, Source};
+use lattice_mail::{Cursor, Ledger, Opened, Room, Source};
 use lattice_protocol::{ChainName, Proof};
 use std::cmp::Reverse;
 
@@ -64,17 +64,30 @@ impl Client {
         vet().map_err(|full| Code::Busy.because(full).into())
     }
 
-    /// What the receivers have taken, as far as that can be proven now. The largest loads come first.
-    pub(super) async fn receipts(&self, sender: &ChainName, ledger: &Ledger) -> Vec<Source> {
+    /// What the receivers have taken, as far as that can be proven now. The largest loads come first, until
+    /// so many `bytes` are freed.
+    pub(super) async fn receipts(
+        &self,
+        sender: &ChainName,
+        ledger: &Ledger,
+        bytes: u64,
+    ) -> Vec<Source> {
         let mut loads = Vec::from_iter(ledger.loads());
         loads.sort_by_key(|(_, load)| Reverse(*load));
         let receipt = async |to: ChainName| {
             let (tip, finality) = self.proven_tip(&to, 1).await.ok()?;
             let source = Source { finality, ..self.source(&tip, sender).await.ok()? };
-            (source.is_for(sender) && ledger.frees(&source) > 0).then_some(source)
+            source.is_for(sender).then_some(source)
         };
-        let found = stream::iter(loads).map(|(to, _)| receipt(to)).buffered(RECEIVERS_AT_ONCE);
-        found.filter_map(std::future::ready).take(MAX_RECEIPTS).collect().await
+        let asked = stream::iter(loads).map(|(to, _)| receipt(to)).buffered(RECEIVERS_AT_ONCE);
+        let (mut asked, mut found, mut freed) = (std::pin::pin!(asked), Vec::new(), 0);
+        while freed < bytes
+            && let Some(receipt) = asked.next().await
+        {
+            freed += receipt.as_ref().map_or(0, |it| ledger.frees(it));
+            found.extend(receipt);
+        }
+        found
     }
 
     /// `None` if the chain has no final block, or an old one without mail that nobody has any more.

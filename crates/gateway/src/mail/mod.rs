@@ -319,7 +319,7 @@ impl Gateway {
         self.client.unless_without_mail((&self.chain, number), found).await
     }
 
-    async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
+    pub(crate) async fn mailbox_of(&self, block: Tip) -> Result<Mailbox, Problem> {
         self.mailbox_after(block.number, block.id).await
     }
 

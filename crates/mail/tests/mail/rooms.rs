@@ -128,7 +128,7 @@ fn only_a_true_receipt_makes_room() {
     let (receipt, anothers) = (taken.letter(0).source, taken.letter(2).source);
     let block = after_large_ones(&mut world, 67);
     let with = |receipt: Source| {
-        let prepared = block.with_receipts(&RUNNER, Vec::new(), &|_| vec![receipt.clone()]);
+        let prepared = block.with_receipts(&RUNNER, Vec::new(), &|_, _| vec![receipt.clone()]);
         let prepared = prepared.unwrap();
         world.verdict(&world.honest(0, &prepared)).map(|()| prepared.opened)
     };
@@ -142,4 +142,29 @@ fn only_a_true_receipt_makes_room() {
     for forged in [Source { row: row.clone(), ..receipt }, Source { row, ..anothers }] {
         assert!(with(forged).unwrap_err().contains("is not what"));
     }
+}
+
+/// Bug 4229. Each receipt frees only a little.
+#[test]
+fn a_block_shows_as_many_receipts_as_it_needs() {
+    const RECEIVERS: usize = 48;
+    let mut world = World::new(4, 1 + RECEIVERS);
+    let receipts = Vec::from_iter((1..=RECEIVERS).map(|to| {
+        let letter = world.make(0, &send_to(chain(to).as_str(), vec![7; 60_000]), &[]).letter(to);
+        world.make(to, b"", &[&letter]).letter(0).source
+    }));
+    // Chains that take nothing have the rest of the room.
+    for (to, count) in [(100, 60), (101, 30), (102, 15), (103, 7), (104, 4)] {
+        world.mailboxes[0] = sending(&world.mailboxes[0], to, count, LARGE).mailbox;
+    }
+    let body = send_to(chain(1).as_str(), vec![7; LARGE]).repeat(8);
+    let block = Preparation { time_ms: world.mailboxes[0].time_ms, ..world.preparation(0, &body) };
+    let prepared = block.with_receipts(&RUNNER, Vec::new(), &|_, _| receipts.clone()).unwrap();
+    assert_eq!(prepared.opened.vet_room(), Ok(()));
+    assert_eq!(
+        prepared.opened.envelope.proofs(),
+        40,
+        "2,394,980 bytes lack, and each frees 60,052"
+    );
+    assert_eq!(world.verdict(&world.honest(0, &prepared)), Ok(()));
 }
