@@ -6,6 +6,7 @@ mod anchors;
 mod body;
 mod events;
 mod extract;
+mod half_closed;
 mod history;
 mod letters;
 mod limits;
@@ -16,6 +17,8 @@ mod public;
 mod rate;
 mod routes;
 mod serve;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod unparsed;
 mod words;
