@@ -44,7 +44,8 @@ def goes_on(net: Net, validators: list[Server], first: Chain, second: Chain) -> 
     bring_back([second.gateway])
     until("it is final", lambda: second.call(f"/v1/blocks/{child}").json().get("stage") == "final", 60)
     # Its parent's twin has left the message, so it is still there to take.
-    return bool(second.make(b"next")["number"] == second.make(b"child", parent)["number"] + 1 and second.peer("bank")["received"] == 1)
+    assert second.make(b"next")["number"] == second.make(b"child", parent)["number"] + 1
+    return bool(second.peer("bank")["received"] == 1)
 
 
 @case("long")
