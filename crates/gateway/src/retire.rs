@@ -101,7 +101,11 @@ impl Gateway {
 
     /// It fails only if the bundle cannot be read just now.
     async fn retire(&self, key: Key, signed: Signed, end: BlockStatus) -> Result<(), DiskError> {
-        if !end.stage.is_dead() && (self.archive.is_some() || signed.header.mail.is_some()) {
+        let is_replaced = self.state.borrow().core.is_replaced(&signed);
+        if !end.stage.is_dead()
+            && !is_replaced
+            && (self.archive.is_some() || signed.header.mail.is_some())
+        {
             let (log, bundle) = (self.log.clone(), signed.bundle_key());
             let read = match blocking(move || log.bundle(bundle, false)).await {
                 // The archive and the outbox then get it from the validators.

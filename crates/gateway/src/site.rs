@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryFutureExt, stream::BoxStream};
 use lattice_http::{
-    Problem,
+    Code, Problem,
     runs::Run,
     server::{Caller, Hint, Reads, Subject},
     wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
@@ -18,6 +18,16 @@ use std::{sync::Arc, time::Duration};
 /// `status`, for a caller that has `asked` about it under this id or an earlier one.
 pub(super) fn as_asked(status: BlockStatus, asked: BlockId) -> BlockStatus {
     BlockStatus { replaces: Some(asked).filter(|asked| *asked != status.id), ..status }
+}
+
+/// A block that goes on as `present` is not unknown. But that one's bundle is not the bytes of this id.
+fn unless_replaced(denial: Problem, id: BlockId, present: BlockId) -> Problem {
+    if denial.code.is_passing() || id == present {
+        return denial;
+    }
+    Code::Expired.because(format!(
+        "this envelope is gone: ask for the bundle of {present}, which replaces it"
+    ))
 }
 
 /// The answers of whichever gateway is the newest. An earlier id stands for its twin's.
@@ -55,7 +65,9 @@ impl Reads for Newest {
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.id_for_bundle(id);
-            it.kept_or_told(Subject::Block(id), || it.kept_bundle(id), it.bundle(id, caller)).await
+            let (kept, told) = (|| it.kept_bundle(id), it.bundle(id, caller));
+            let read = it.kept_or_told(Subject::Block(id), kept, told).await;
+            read.map_err(|no| unless_replaced(no, id, it.present_id(id)))
         };
         self.0.across(read).await
     }
@@ -152,4 +164,15 @@ impl Reads for Newest {
     fn metrics(&self) -> String {
         self.0.newest().metrics()
     }
+}
+
+/// Bug 4424.
+#[test]
+fn the_bundle_of_a_replaced_block_is_never_unknown() {
+    let [old, new] = [1, 2].map(|it| BlockId([it; 32]));
+    let said = |code: Code, present| unless_replaced(code.because("no"), old, present);
+    let gone = said(Code::UnknownBlock, new);
+    assert!(gone.code == Code::Expired && gone.detail.contains(&new.to_string()));
+    assert_eq!(said(Code::UnknownBlock, old).code, Code::UnknownBlock);
+    assert_eq!(said(Code::Unavailable, new).code, Code::Unavailable);
 }

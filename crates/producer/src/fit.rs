@@ -91,7 +91,9 @@ impl Producer {
         post: PostId,
         parent: Parent,
     ) -> Option<Result<(Signed, Bundle), Problem>> {
-        let block = self.queue.get(post)?.newest().clone();
+        let entry = self.queue.get(post)?;
+        let mut block = entry.newest().clone();
+        block.signed.wishes.head = entry.stated_head();
         let Signed { turn, header, module, wishes, .. } = &block.signed;
         let terms = match terms::instead(&proven.chain, parent, header, *module, wishes) {
             Ok(terms) => terms,

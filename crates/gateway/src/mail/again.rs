@@ -1,7 +1,7 @@
 //! Giving a queued body a new envelope, once its time has grown too old, its letters' proofs have ended, or
 //! its parent has left another mailbox. It keeps to all that its team has stated.
 
-use super::wrong;
+use super::{prepare::Age, wrong};
 use crate::Gateway;
 use lattice_client::{Preparation, Prepared, blocking};
 use lattice_http::{Code, Problem};
@@ -11,6 +11,11 @@ use lattice_producer::{Bundle, Output, Renewal, chosen};
 /// The post is dropped on any error that does not pass, so what tells nothing about its body must pass.
 fn passing(why: Problem) -> Problem {
     Code::Unavailable.because(why.detail)
+}
+
+/// For a try with this time, in place of the `old` envelope.
+fn age_of(old: &Envelope, time_ms: u64) -> Age {
+    if time_ms == old.time_ms { Age::Vetted } else { Age::LeftToValidators }
 }
 
 impl Gateway {
@@ -47,7 +52,7 @@ impl Gateway {
                 let cpu_ms = terms.cpu_ms;
                 let block =
                     Preparation { rules, parent_head, mailbox, time_ms, leeway, body, cpu_ms };
-                self.enclose((number, terms), block, offer).await
+                self.enclose((number, terms), block, offer, age_of(&envelope, time_ms)).await
             };
             match attempt.await {
                 Ok(made) if made.bundle == old => {}
@@ -102,5 +107,20 @@ impl Gateway {
             blocking(move || (Bundle::new(bundle), opened.mail(), opened)).await;
         self.office.remember(mail.mailbox, &opened.mailbox);
         Output::Prepared(bundle, mail.into(), head)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Mail;
+
+    /// Bug 4420.
+    #[test]
+    fn only_a_time_that_is_kept_can_be_found_too_old_here() {
+        let old = Envelope::new(Mailbox::default(), 5, Vec::new());
+        let mail = Mail { until_ms: Some(9), ..Opened::new(&old.before(b"")).unwrap().mail() };
+        let vetted = [5, 6].map(|time_ms| age_of(&old, time_ms).applied_to(mail.clone()).until_ms);
+        assert_eq!(vetted, [Some(9), None]);
     }
 }

@@ -17,7 +17,7 @@ use lattice_http::{
 };
 use lattice_mail::{Leeway, Letter, MAX_IN_A_LETTER, MAX_LETTERS, Mailbox, Offer, Opened};
 use lattice_producer::{Bundle, Place, Post, Purpose};
-use lattice_protocol::{BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, RulesInfo, Tip};
+use lattice_protocol::{BlockId, ChainName, Head, Header, MAX_BUNDLE_BYTES, Mail, RulesInfo, Tip};
 use serde::Deserialize;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use utoipa::IntoParams;
@@ -64,6 +64,20 @@ pub(super) struct Options {
     // `false` saves three round trips on a busy chain, and is off for the same reason as there. Use it
     // where the post does. See `journal/decisions/rules/ethereum-node.md`.
     current: Option<bool>,
+}
+
+/// Who says that a new envelope is too old.
+#[derive(Clone, Copy)]
+pub(super) enum Age {
+    Vetted,
+    /// The gateway has just chosen its time, so only a stall here can have aged it. That must not end a post.
+    LeftToValidators,
+}
+
+impl Age {
+    pub(super) fn applied_to(self, mail: Mail) -> Mail {
+        Mail { until_ms: mail.until_ms.filter(|_| matches!(self, Self::Vetted)), ..mail }
+    }
 }
 
 /// A bundle, and what the answer's headers say of it.
@@ -238,7 +252,7 @@ impl Gateway {
         let block =
             Preparation { rules, parent_head: parent.head, mailbox, time_ms, leeway, body, cpu_ms };
         let Prepared { bundle, opened, head, .. } =
-            self.enclose((number, terms), block, offer).await?;
+            self.enclose((number, terms), block, offer, Age::Vetted).await?;
         let aside =
             self.set_aside(&opened.mailbox, terms.hash).into_keys().map(|it| it.to_string());
         let mut made = Made::new(bundle, head, &opened);
@@ -252,6 +266,7 @@ impl Gateway {
         (number, terms): (u64, RulesInfo),
         block: Preparation,
         offer: Result<Offer, Vec<Letter>>,
+        age: Age,
     ) -> Result<Prepared, Problem> {
         let (limits, rules) = (block.rules.limits, terms.hash);
         let (client, turn) = (self.client.clone(), self.office.running.clone().lock_owned().await);
@@ -273,7 +288,7 @@ impl Gateway {
         }
         self.client.confirm_room((&self.chain, number), &made.opened).await?;
         let (mail, made) = blocking(move || (made.opened.mail(), made)).await;
-        self.vet_mail(limits, &mail).await.map(|()| made)
+        self.vet_mail(limits, &age.applied_to(mail)).await.map(|()| made)
     }
 
     async fn take(&self, Take(counts): Take, mailbox: &Mailbox) -> Result<Vec<Letter>, Problem> {

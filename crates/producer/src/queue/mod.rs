@@ -11,7 +11,7 @@ use crate::{
     record::{Cause, PostId, Signed},
     view::{End, View},
 };
-use lattice_protocol::{BlockId, Line};
+use lattice_protocol::{BlockId, Head, Line};
 use std::collections::BTreeMap;
 
 /// One of the blocks that were made for a post.
@@ -39,6 +39,11 @@ impl Entry {
 
     pub fn turn(&self) -> u64 {
         self.newest().signed.turn
+    }
+
+    /// By its post, or by a repeat.
+    pub fn stated_head(&self) -> Option<Head> {
+        self.candidates().find_map(|block| block.signed.wishes.head)
     }
 
     /// The blocks of its present turn.
@@ -73,8 +78,13 @@ impl Queue {
         let new = || Entry { parent, blocks: Vec::new(), end: None, told: None };
         let blocks = &mut all.entry(post).or_insert_with(new).blocks;
         let order = |block: &Block| (block.signed.turn, block.signed.epoch, block.id);
-        if let Err(at) = blocks.binary_search_by_key(&order(&block), order) {
-            blocks.insert(at, block);
+        match blocks.binary_search_by_key(&order(&block), order) {
+            Err(at) => blocks.insert(at, block),
+            // A repeat has stated its head.
+            Ok(at) => {
+                let head = &mut blocks[at].signed.wishes.head;
+                *head = head.or(block.signed.wishes.head);
+            }
         }
     }
 

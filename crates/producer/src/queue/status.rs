@@ -118,12 +118,18 @@ impl Producer {
         Some(status)
     }
 
-    /// What keeps the gateway from signing the post of this block again, if it must.
+    /// What holds the post of this block up, whatever its place in the queue.
     pub fn hitch(&self, block: &Header) -> Option<String> {
         self.hitch_of(PostId::of(block))
     }
 
     fn hitch_of(&self, post: PostId) -> Option<String> {
+        // No backer is asked about a stored block, so none would name this.
+        let is_stored =
+            self.path.block_of(post).is_some_and(|it| self.deliveries.is_stored(post.number, it));
+        if is_stored && self.view.proven().is_some_and(|it| it.chain.suspended) {
+            return Some("the registrar, who has suspended its chain".into());
+        }
         let lacks_a_block = self.path.offers(post) && self.path.block_of(post).is_none();
         let why = self.path.hitch.as_ref().filter(|_| lacks_a_block)?;
         Some(format!("the gateway to be able to sign it: {}", why.detail))

@@ -102,7 +102,9 @@ impl Producer {
     }
 
     fn enqueue(&mut self, proven: &Proven, Held { epoch, header, .. }: Held, bundle: Bundle) {
-        let wishes = Wishes { cpu_ms: header.cpu_ms, parts: header.parts, ..Wishes::default() };
+        // Its team may have stated that head at another gateway, so no new envelope may change it.
+        let head = header.mail.as_ref().map(|_| header.head);
+        let wishes = Wishes { head, rules: None, cpu_ms: header.cpu_ms, parts: header.parts };
         let signed = Signed { epoch, ..self.new_turn(proven, header, &bundle, wishes) };
         self.write_post(signed, &bundle);
     }

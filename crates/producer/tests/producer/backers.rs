@@ -120,3 +120,16 @@ fn a_429_names_the_resource_that_is_short() {
         "{refusal}"
     );
 }
+
+/// Bug 4423.
+#[test]
+fn a_stored_block_says_that_its_chain_is_suspended() {
+    let mut bench = Bench::new();
+    let [block] = bench.queue(["a"]);
+    bench.run(50);
+    bench.handle(Event::Called(bench.calls[0], Outcome::Saved(bench.net.candidate(block.clone()))));
+    bench.chain.suspended = true;
+    bench.run(100);
+    let status = bench.status(&block);
+    assert!(status.stored && status.waiting_for.unwrap().contains("suspended"));
+}

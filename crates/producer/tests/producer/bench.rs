@@ -318,7 +318,11 @@ impl Bench {
                 let body = Opened::new(it.bundle.bytes()).unwrap().body;
                 let bundle = enclosed(&body, parent.map_or(0, |it| it.time_ms), self.now_ms);
                 let mail = Opened::new(bundle.bytes()).unwrap().mail().into();
-                Ok(Output::Prepared(bundle.clone(), mail, head(it.rules, it.parent_head, &bundle)))
+                let head = head(it.rules, it.parent_head, &bundle);
+                if it.head.is_some_and(|stated| stated != head) {
+                    return Err(Code::WrongMail.because("it would not have the stated head"));
+                }
+                Ok(Output::Prepared(bundle, mail, head))
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use crate::bench::{Bench, enclosed};
 use lattice_http::{Code, wire::Stage};
-use lattice_producer::{Bundle, Event, Post, Record, deliver::Outcome};
-use lattice_protocol::{BlockId, Header};
+use lattice_producer::{Bundle, Event, Post, Record, Wishes, deliver::Outcome};
+use lattice_protocol::{BlockId, Header, SignedHeader};
 
 /// Three blocks with the times 1, 2 and 3.
 fn queue(bench: &mut Bench) -> [Header; 3] {
@@ -172,4 +172,48 @@ fn a_header_that_was_queued_with_another_envelope_gets_its_own_from_the_validato
     bench.run(100);
     assert_eq!(bench.handed_in, [twin.id()].into());
     assert_each_has_its_bundle(&bench);
+}
+
+/// Bug 4421. In the bench every new envelope gives another head.
+#[test]
+fn a_head_that_a_repeat_has_stated_is_kept_across_a_restart() {
+    let mut bench = Bench::new();
+    let [post, ..] = queue(&mut bench);
+    let wishes = Wishes { head: Some(post.head), ..Wishes::default() };
+    let repeat = Post { wishes, ..Post::new(enclosed(&[1], 0, 1), Some(BlockId::ZERO)) };
+    assert_eq!(bench.ask(repeat).unwrap().head, post.head);
+    bench.restart();
+    refuse(&mut bench, &post);
+    assert_eq!((bench.status(&post).stage, bench.status(&post).head), (Stage::Dropped, post.head));
+}
+
+/// Bug 4421.
+#[test]
+fn a_block_that_is_taken_up_keeps_its_head() {
+    let mut bench = Bench::new();
+    let [post, ..] = queue(&mut bench);
+    let held = SignedHeader::new(&bench.net.validator_set, &bench.net.producer, post.clone());
+    bench.held.insert(1, Ok(vec![held]));
+    bench.stored.insert(post.id(), Ok(enclosed(&[1], 0, 1)));
+    bench.disk.clear();
+    bench.restart();
+    bench.run(1000);
+    refuse(&mut bench, &post);
+    assert_eq!((bench.status(&post).stage, bench.status(&post).head), (Stage::Dropped, post.head));
+}
+
+/// Bug 4422.
+#[test]
+fn only_the_envelope_that_is_final_is_worth_keeping() {
+    let mut bench = Bench::new();
+    let [post, ..] = queue(&mut bench);
+    refuse(&mut bench, &post);
+    let replaced = |bench: &Bench| {
+        Vec::from_iter(bench.core.blocks_at(1).map(|it| bench.core.is_replaced(it.1)))
+    };
+    assert_eq!(replaced(&bench), [false, false]);
+    let second = bench.status(&post).header;
+    bench.finalize(&second);
+    bench.run(100);
+    assert_eq!(replaced(&bench), [true, false]);
 }
