@@ -139,7 +139,7 @@ def join_after_a_full_disk(net: Net) -> bool:
     assert [(it.returncode, "cannot copy" in it.stderr) for it in tries] == [(1, True)] * 2 + [(0, False)] * 2, tries
     shutil.rmtree(net.v[0].home / "data-epoch-2")
     told = [join(net, net.v[0], *options), join(net, net.v[1], *options, "--data", net.folder / "larger")]
-    assert all((validator.home / it["data"] / "log-record").exists() for validator, it in zip(net.v, told)), "fenced"
+    assert all((net.folder / it["data"] / "log-record").exists() for it in told), "fenced"
 
     for validator in net.v[:2]:
         validator.start()

@@ -1,0 +1,91 @@
+"""Blocks that are on their way when a network stops, and is revived. cases.py runs them."""
+
+from typing import Any
+
+from acts import each
+from migration_cases import found, move_gateway
+from net import LATTICE, Net, Server, rules
+from postman import Chain, sending, until
+from registry import case
+from revivers import revive
+
+
+def insist(net: Net, server: Server, path: str, body: bytes | None = None) -> Any:
+    def attempt() -> Any:
+        answer = net.ask(server, path, body, timeout=70)
+        return answer["status"] not in (0, 429, 500, 503) and answer
+
+    return until(path, attempt)["got"]
+
+
+@case("long", open_bug=4020)
+def stored_before_a_revival(net: Net) -> bool:
+    """A gateway on an empty disk takes up the blocks that were stored before a revival (P89)."""
+    net.n = 4
+    net.found()
+    net.register("a", "--burst", 1, interval_ms=15_000)
+    gateway, ids = net.gateway("a"), [rules.ZERO]
+    for number in range(2):
+        ids.append(insist(net, gateway, f"/v1/chains/a/blocks?parent={ids[-1]}", b"\0\0%d" % number)["id"])
+    until("the second is stored", lambda: net.until_stored(gateway, ids[2]))
+    each(Server.kill, net.v), gateway.wipe()
+    account, _ = revive(net, net.v)
+    assert account["tips"]["a"][0] < 2 and all(it[1] < 2 for it in account["pending"]), account
+    each(Server.start, [*net.v, gateway])
+    number = min(2, insist(net, gateway, "/v1/chains/a/blocks", b"\0\0the next")["number"])
+    path = f"/v1/chains/a/final/{number}?wait_ms=9000"
+    return bool(until("it is final", lambda: insist(net, gateway, path).get("ruling"))["block"] == ids[number])
+
+
+@case("long", open_bug=4019)
+def saved_before_a_revival(net: Net) -> bool:
+    """A block that was saved keeps its place through a revival with whole disks (P85)."""
+    net.n = 4
+    net.found(slow_ms=150)
+    net.register("a", "--producer", net.keys["b"])
+    gateway, standby = net.gateway("a"), net.gateway("a", "b")
+    parent = insist(net, gateway, "/v1/chains/a/blocks?wait=final", b"\0\0first")["id"]
+    post = f"/v1/chains/a/blocks?parent={parent}&wait="
+    saved = insist(net, gateway, post + "saved", b"\0\0second")
+    each(Server.pause, net.v), each(Server.kill, [*net.v, gateway])
+    revive(net, net.v)
+    each(Server.start, net.v), each(Server.whole, net.v)
+    insist(net, standby, post + "final", b"\0\0a sibling")
+    return bool(insist(net, standby, "/v1/chains/a/final/2?wait_ms=9000")["ruling"]["block"] == saved["id"])
+
+
+def keeps_a_taker(net: Net, version: int | None) -> bool:
+    """A queued block that takes a message outlasts a revival that comes a day late (P49)."""
+    net.n = 4
+    found(net, version, None) if version else net.found()
+    payer, shop = Chain(net, "payer", ""), Chain(net, "shop", "payer", "--burst", 1, every_ms=15_000)
+    payer.make(sending([("shop", b"a payment")]))
+    until("the message has come", lambda: shop.peer("payer").get("ready"))
+    parent = shop.make(b"first", "take=")["id"]
+    bundle = shop.insist(f"/prepare?parent={parent}", b"takes the message").body
+    block = shop.insist(f"/blocks?parent={parent}", bundle).json()["id"]
+    net.skip(25 * 3600)
+    net.program = LATTICE
+    account, genesis = revive(net, net.v)
+    assert account["tips"]["shop"][0] == 1 and not account["pending"], account
+    if version:
+        each(lambda it: move_gateway(net, it, genesis, version), net.gateways)
+    each(Server.start, net.v + net.gateways)
+
+    def end() -> str | None:
+        stage = insist(net, shop.gateway, f"/v1/blocks/{block}").get("stage")
+        return stage if stage in ("final", "dropped") else None
+
+    return until("it has ended", end) == "final"
+
+
+@case("landing")
+def taker_after_a_days_stop(net: Net) -> bool:
+    """Bug 4004."""
+    return keeps_a_taker(net, None)
+
+
+@case("long", open_bug=4004)
+def version_3_taker_after_a_days_stop(net: Net) -> bool:
+    """The same in the queue of a gateway that is moved."""
+    return keeps_a_taker(net, 3)
