@@ -89,25 +89,13 @@ pub struct Pool {
     banned: HashMap<Address, Instant>,
     /// The newest hashes, and how many have come in all.
     arrivals: (VecDeque<H256>, u64),
-    /// The newest file of the [`Journal`], once that is open.
-    journal: Option<Arc<std::fs::File>>,
-    is_torn: bool,
+    journal: journal::Pen,
 }
 
 impl Pool {
     pub fn new(head: Arc<BlockHeader>) -> Self {
-        let (senders, by_hash, banned, arrivals, journal, is_torn) = Default::default();
-        Self {
-            head,
-            senders,
-            by_hash,
-            bytes: 0,
-            swept_for: None,
-            banned,
-            arrivals,
-            journal,
-            is_torn,
-        }
+        let (senders, by_hash, banned, arrivals, journal) = Default::default();
+        Self { head, senders, by_hash, bytes: 0, swept_for: None, banned, arrivals, journal }
     }
 
     pub fn get(&self, hash: H256) -> Option<Arc<Pooled>> {
@@ -158,15 +146,8 @@ impl Pool {
     }
 
     fn add(&mut self, new: Arc<Pooled>, next: u64) -> Result<()> {
-        // Nothing could be read behind half a transaction.
-        ensure!(!self.is_torn, "cannot store the transaction");
         ensure!(self.make_room(&new, next), "txpool is full");
-        if let Some(file) = &self.journal
-            && let Err(error) = journal::write(file, std::slice::from_ref(&new))
-        {
-            self.is_torn = true;
-            return Err(error);
-        }
+        self.journal.note([new.tx.encode_canonical_to_vec()])?;
         if self.arrivals.0.len() == MAX_ARRIVALS {
             self.arrivals.0.pop_front();
         }
@@ -183,8 +164,16 @@ impl Pool {
         if let Some(old) = queue.by_nonce.insert(new.tx.nonce(), new) {
             self.bytes -= old.bytes;
             self.by_hash.remove(&old.hash);
+            _ = self.journal.note([old.hash]);
         }
         queue
+    }
+
+    /// Removes a sender's transactions from this nonce on. A restart must not bring them back.
+    fn drop_from(&mut self, sender: Address, nonce: u64) {
+        let gone = self.senders.get(&sender).into_iter().flat_map(|it| it.by_nonce.range(nonce..));
+        _ = self.journal.note(gone.map(|(_, it)| it.hash));
+        self.remove(sender, nonce..);
     }
 
     fn remove(&mut self, sender: Address, nonces: impl std::ops::RangeBounds<u64>) {
@@ -201,7 +190,7 @@ impl Pool {
     /// Drops a transaction that cannot run, and its sender's later ones.
     pub fn evict(&mut self, hash: H256, ban: bool) {
         let Some(pooled) = self.get(hash) else { return };
-        self.remove(pooled.sender, pooled.tx.nonce()..);
+        self.drop_from(pooled.sender, pooled.tx.nonce());
         if ban {
             self.banned.retain(|_, since| since.elapsed() <= BAN);
             self.banned.insert(pooled.sender, Instant::now());

@@ -13,6 +13,11 @@ const MAX_BYTES: usize = 128 << 10;
 const MAX_INIT_CODE_BYTES: usize = 49_152;
 
 pub fn admit(chain: &Chain, raw: &[u8]) -> Result<H256> {
+    take(chain, raw, true)
+}
+
+/// One that was accepted before a restart is not `new`. Its money may be in one that waits too.
+pub(super) fn take(chain: &Chain, raw: &[u8], is_new: bool) -> Result<H256> {
     let tx = decode(raw)?;
     let chain_id = chain.store.config.chain_id;
     // One without an id is taken, since well-known contracts are deployed so.
@@ -31,7 +36,7 @@ pub fn admit(chain: &Chain, raw: &[u8]) -> Result<H256> {
         if Arc::ptr_eq(&pool.head, &head) {
             pool.check(&pooled, account.nonce)?;
             let have = account.balance;
-            let enough = have >= cost;
+            let enough = have >= cost || !is_new;
             ensure!(enough, "insufficient funds for gas * price + value: have {have} want {cost}");
             pool.add(pooled.clone(), account.nonce)?;
             return Ok(pooled.hash);

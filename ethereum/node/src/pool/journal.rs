@@ -1,11 +1,13 @@
 //! Each transaction is written down before it is accepted, so that a restart loses none.
 //!
-//! The folder has numbered files of RLP strings. Only the newest is written, and it soon has all
-//! that the others still matter for.
+//! The folder has numbered files of RLP strings. Each string is a transaction, or the hash of one that
+//! was dropped. Only the newest file grows. The one before has all that waited when it began.
 
-use super::{Pooled, admit};
+use super::admit;
 use crate::chain::Chain;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use ethrex_common::{H256, utils::keccak};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -13,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 /// A power cut can take what was accepted within this time.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
-/// A file is replaced once it has doubled, and grown by this.
+/// The files are replaced once the newest is longer than the one before, by this.
 const SLACK_BYTES: u64 = 1 << 20;
 
 pub struct Journal {
@@ -23,12 +25,28 @@ pub struct Journal {
     first_bytes: u64,
 }
 
-pub(super) fn write(mut file: &File, all: &[Arc<Pooled>]) -> Result<()> {
-    let mut bytes = vec![];
-    for pooled in all {
-        alloy_rlp::Encodable::encode(&pooled.tx.encode_canonical_to_vec()[..], &mut bytes);
+/// The pool's hold on the newest file, once the journal is open.
+#[derive(Default)]
+pub(super) struct Pen {
+    file: Option<Arc<File>>,
+    /// Nothing could be read behind half a record. So the journal is renewed.
+    is_torn: bool,
+}
+
+impl Pen {
+    pub fn note(&mut self, records: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        ensure!(!self.is_torn, "cannot store the transaction");
+        let written = file.as_ref().write_all(&spelt(records));
+        self.is_torn = written.is_err();
+        written.context("cannot store the transaction")
     }
-    file.write_all(&bytes).context("cannot store the transaction")
+}
+
+fn spelt(records: impl IntoIterator<Item: AsRef<[u8]>>) -> Vec<u8> {
+    let mut bytes = vec![];
+    records.into_iter().for_each(|it| alloy_rlp::Encodable::encode(it.as_ref(), &mut bytes));
+    bytes
 }
 
 fn numbers(folder: &Path) -> Result<Vec<u64>> {
@@ -40,46 +58,53 @@ fn numbers(folder: &Path) -> Result<Vec<u64>> {
     Ok(all)
 }
 
-/// Begins the file with this number, and removes the earlier ones.
-fn renew(chain: &Chain, folder: PathBuf, number: u64) -> Result<Journal> {
-    let file = File::options().append(true).create_new(true).open(folder.join(number.to_string()));
-    let (file, mut pool) = (Arc::new(file?), chain.pool.lock());
-    (pool.journal, pool.is_torn) = (Some(file.clone()), false);
+/// Makes the two files after the one with this number, and removes the earlier ones.
+fn renew(chain: &Chain, folder: PathBuf, last: u64) -> Result<Journal> {
+    let (number, path) = (last + 2, |number: u64| folder.join(number.to_string()));
+    let file = Arc::new(File::create_new(path(number))?);
+    let mut pool = chain.pool.lock();
+    pool.journal = Pen { file: Some(file.clone()), is_torn: false };
     let mut all: Vec<_> = pool.by_hash.values().cloned().collect();
     drop(pool);
     all.sort_unstable_by_key(|it| it.order);
-    write(&file, &all)?;
-    file.sync_data()?;
-    lattice_files::sync(&folder)?;
-    for old in numbers(&folder)?.into_iter().filter(|it| *it < number) {
-        fs::remove_file(folder.join(old.to_string()))?;
+    let waiting = spelt(all.iter().map(|it| it.tx.encode_canonical_to_vec()));
+    lattice_files::replace(&path(last + 1), &waiting, lattice_files::PUBLIC)?;
+    for old in numbers(&folder)?.into_iter().filter(|it| *it <= last) {
+        fs::remove_file(path(old))?;
     }
-    Ok(Journal { folder, number, first_bytes: file.metadata()?.len(), file })
+    Ok(Journal { folder, number, first_bytes: waiting.len() as u64, file })
 }
 
 impl Journal {
-    /// Admits again what an earlier run had accepted.
+    /// Admits again what an earlier run had accepted, and not dropped.
     pub fn open(chain: &Chain, data: &Path) -> Result<Self> {
         let folder = data.join("pool");
         lattice_files::make_folder(&folder)?;
-        let found = numbers(&folder)?;
+        let (found, mut kept, mut orders) = (numbers(&folder)?, HashMap::new(), 0u64..);
         for number in &found {
             let mut rest = &fs::read(folder.join(number.to_string()))?[..];
-            // The last may be cut short. Most are refused, since they have run.
-            while let Ok(raw) = alloy_rlp::Header::decode_bytes(&mut rest, false) {
-                _ = admit(chain, raw);
+            // The last may be cut short.
+            while let Ok(record) = alloy_rlp::Header::decode_bytes(&mut rest, false) {
+                match record.try_into() {
+                    Ok(hash) => _ = kept.remove(&H256(hash)),
+                    Err(_) => _ = kept.insert(keccak(record), (orders.next(), record.to_vec())),
+                }
             }
         }
-        renew(chain, folder, found.last().map_or(0, |last| last + 1))
+        let mut kept: Vec<_> = kept.into_values().collect();
+        kept.sort_unstable();
+        // Most are refused, since they have run.
+        kept.iter().for_each(|(_, raw)| _ = admit::take(chain, raw, false));
+        renew(chain, folder, found.last().copied().unwrap_or_default())
     }
 
     pub fn keep(mut self, chain: &Chain) -> Result<()> {
         loop {
             std::thread::sleep(SYNC_EVERY);
             self.file.sync_data()?;
-            let is_torn = chain.pool.lock().is_torn;
-            if is_torn || self.file.metadata()?.len() > 2 * self.first_bytes + SLACK_BYTES {
-                self = renew(chain, self.folder, self.number + 1)?;
+            let is_torn = chain.pool.lock().journal.is_torn;
+            if is_torn || self.file.metadata()?.len() > self.first_bytes + SLACK_BYTES {
+                self = renew(chain, self.folder, self.number)?;
             }
         }
     }

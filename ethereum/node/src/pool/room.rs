@@ -44,7 +44,7 @@ impl Pool {
         let cheaper = cheaper.into_iter().map(|(_, sender, from)| (sender, from));
         for (sender, from) in stuck.into_iter().map(|it| (it.1, it.2)).chain(cheaper) {
             if self.bytes > SWEPT_BYTES {
-                self.remove(sender, from..);
+                self.drop_from(sender, from);
             }
         }
         self.swept_for = (self.bytes > SWEPT_BYTES).then_some(tip);

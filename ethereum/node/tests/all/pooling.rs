@@ -101,14 +101,32 @@ fn a_tenth_more_is_rounded_down() {
     assert_eq!([1015, 1115, 1116].map(offer), [true, false, true]);
 }
 
+/// Starts a producer again.
+fn start(data: std::sync::Arc<tempfile::TempDir>) -> Bench {
+    let bench = Bench::open(data);
+    pool::Journal::open(&bench.chain, bench.data.path()).unwrap();
+    bench
+}
+
+/// Bug 4440.
+#[test]
+fn a_restart_brings_back_nothing_that_was_dropped() {
+    let (bench, value) = (start(Bench::new(|_| ()).close()), U256::from(ETHER));
+    let all = TxEip1559 { value: value * U256::from(999_999), ..transfer(0) };
+    let spent = bench.send(0, all);
+    let dropped = [1, 2].map(|nonce| bench.send(0, TxEip1559 { value, ..transfer(nonce) }));
+    assert_eq!(bench.build(), [spent]);
+    bench.send(1, TxEip1559 { to: address(0).into(), value: value * U256::from(9), ..transfer(0) });
+    bench.build();
+    let in_its_place = bench.send(0, transfer(1));
+    let bench = start(bench.close());
+    assert_eq!(dropped.map(|it| bench.is_pooled(it)), [false; 2]);
+    assert_eq!(bench.build(), [in_its_place]);
+}
+
 /// Bug 4360.
 #[test]
 fn accepted_transactions_outlive_restarts() {
-    let start = |data: std::sync::Arc<tempfile::TempDir>| {
-        let bench = Bench::open(data);
-        pool::Journal::open(&bench.chain, bench.data.path()).unwrap();
-        bench
-    };
     let bench = start(Bench::new(|_| ()).close());
     bench.send(0, transfer(0));
     bench.build();
@@ -118,7 +136,7 @@ fn accepted_transactions_outlive_restarts() {
     let waiting = [bench.send(0, better), bench.send(1, transfer(0))];
     bench.send(2, transfer(0));
     // The last was being written.
-    let file = std::fs::File::options().write(true).open(bench.data.path().join("pool/0")).unwrap();
+    let file = std::fs::File::options().write(true).open(bench.data.path().join("pool/2")).unwrap();
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
     let bench = start(start(bench.close()).close());
     assert!(!bench.is_pooled(replaced));
