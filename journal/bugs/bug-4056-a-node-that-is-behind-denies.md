@@ -15,5 +15,6 @@ In its first 10 s a request waits for it, so a restart shows no errors. A produc
 | **A bound on the lag** | Chosen |
 
 **The cost.** One read a second at the gateway. Ten seconds into an outage of the gateway or the relay, balances at `latest` cannot be read, where the last known ones were given.
+A tester saw viem's wait for a receipt throw in 9 of 30 payments during an outage of 30 s, all of which then ran. `null` would be a guess even for a transaction in the node's own pool, since a standby may have made it final.
 
 **The tests** are `syncing::it_tells_only_what_it_has_until_it_has_caught_up`, and on real processes `operating.test.mjs`.

@@ -1,5 +1,6 @@
 //! Runs transactions with the rules' own code: a block's in a [`Draft`], and calls in a [`simulation`].
 
+pub mod calls;
 pub mod cost;
 mod draft;
 mod meter;

@@ -1,5 +1,5 @@
 //! An Ethereum node whose blocks Lattice Relay makes final. The rules' own code runs its blocks, and
-//! ethrex supplies its types and `callTracer`.
+//! ethrex supplies its types.
 //!
 //! Three threads change the [`chain`]: one builds blocks from the [`pool`], one posts them to a
 //! [`gateway`], and one [`follow`]s the finality proofs. A follower runs only the last.

@@ -243,6 +243,7 @@ impl Pool {
         for (sender, queue) in &mut self.senders {
             queue.next = nonce(*sender)?;
         }
+        _ = self.journal.note(journal::places(self.by_hash.values()));
         Ok(())
     }
 }

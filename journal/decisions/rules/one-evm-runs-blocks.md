@@ -27,4 +27,4 @@ So no cost could be seen. The CPU time was lower in all, by 8 to 27%. The loads 
 
 **Earlier modules** have the same revm and the same reads, so they pass this node's blocks. `operating.test.mjs` runs a chain on that of release 4.
 
-**What is left to ethrex.** It decodes transactions and recovers their senders in the node, and its EVM answers `callTracer`. [Calls and estimates](../../bugs/bug-4072-calls-differ-from-the-chain.md) run on the rules' EVM too.
+**What is left to ethrex.** It decodes transactions and recovers their senders in the node. [Calls, estimates and traces](../../bugs/bug-4072-calls-differ-from-the-chain.md) run on the rules' EVM too.

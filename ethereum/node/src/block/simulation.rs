@@ -1,7 +1,7 @@
 //! The rules' EVM on a copy of a block's state, for transactions that no block is to get.
 
 use super::draft::{fork, recast};
-use super::{Misfit, cost::Cost, meter::Meter, state::State};
+use super::{Misfit, calls::Calls, cost::Cost, meter::Meter, state::State};
 use crate::store::Store;
 use alloy_evm::eth::EthEvmBuilder;
 use alloy_evm::{EthEvm, Evm, block::SystemCaller, precompiles::PrecompilesMap};
@@ -15,7 +15,7 @@ use revm::context::{DBErrorMarker, TxEnv};
 use revm::database::{CacheDB, DatabaseRef};
 use revm::state::{AccountInfo, Bytecode};
 
-pub struct Simulation(EthEvm<CacheDB<Stored>, Meter, PrecompilesMap>);
+pub struct Simulation(EthEvm<CacheDB<Stored>, (Meter, Calls), PrecompilesMap>);
 
 pub struct Stored(State);
 
@@ -95,7 +95,7 @@ impl Simulation {
         (cfg.disable_nonce_check, cfg.disable_eip3607) = (true, true);
         (cfg.disable_block_gas_limit, cfg.tx_gas_limit_cap) = (true, Some(u64::MAX));
         let state = CacheDB::new(Stored(State::after(store, after)));
-        let mut evm = EthEvmBuilder::new(state, env).activate_inspector(Meter::default()).build();
+        let mut evm = EthEvmBuilder::new(state, env).activate_inspector(Default::default()).build();
         if header.number > after.number {
             let (mut system, root) = (SystemCaller::new(fork), header.parent_beacon_block_root);
             system.apply_blockhashes_contract_call(header.parent_hash.0.into(), &mut evm)?;
@@ -108,6 +108,10 @@ impl Simulation {
         self.0.db_mut()
     }
 
+    pub fn calls(&mut self) -> &mut Calls {
+        &mut self.0.inspector_mut().1
+    }
+
     /// Whether every transaction may read this account cheaply.
     pub fn is_always_warm(&self, address: Address) -> bool {
         address == self.0.block().beneficiary || self.0.precompiles().get(&address).is_some()
@@ -117,13 +121,13 @@ impl Simulation {
     pub fn run(&mut self, tx: TxEnv, limit: Cost) -> Result<ResultAndState, Misfit> {
         let before = self.state().db.0.bytes_read();
         self.state().db.0.limit_reads(Some(before + limit.bytes as usize));
-        *self.0.inspector_mut() = Meter::default();
+        self.0.inspector_mut().0 = Meter::default();
         let outcome = self.0.transact(tx);
         self.state().db.0.limit_reads(None);
         let gas = outcome.as_ref().map_or(0, |it| it.result.gas().total_gas_spent());
         let bytes = (self.state().db.0.bytes_read() - before) as u64;
         match outcome {
-            _ if !Cost::of(gas, self.0.inspector().spent_ns, bytes).within(limit) => {
+            _ if !Cost::of(gas, self.0.inspector().0.spent_ns, bytes).within(limit) => {
                 Err(Misfit::TooCostly)
             }
             Ok(outcome) => Ok(outcome),

@@ -1,9 +1,10 @@
 //! Each transaction is written down before it is accepted, so that a restart loses none.
 //!
-//! The folder has numbered files of RLP strings. Each string is a transaction, or the hash of one that
-//! was dropped. Only the newest file grows. The one before has all that waited when it began.
+//! The folder has numbered files of RLP strings. Each string is a transaction, the hash of one that was
+//! dropped, or a zero and the hash of one that has been in a block. Only the newest file grows. The
+//! one before has all that waited when it began.
 
-use super::admit;
+use super::{Pooled, admit, count};
 use crate::chain::Chain;
 use anyhow::{Context, Result, ensure};
 use ethrex_common::{H256, utils::keccak};
@@ -43,6 +44,13 @@ impl Pen {
     }
 }
 
+/// The records of those that have been in a block, in their order.
+pub(super) fn places<'a>(all: impl Iterator<Item = &'a Arc<Pooled>>) -> Vec<Vec<u8>> {
+    let mut placed: Vec<_> = all.filter_map(|it| Some((*it.place.get()?, it.hash))).collect();
+    placed.sort_unstable();
+    placed.into_iter().map(|(_, hash)| [&[0], &hash[..]].concat()).collect()
+}
+
 fn spelt(records: impl IntoIterator<Item: AsRef<[u8]>>) -> Vec<u8> {
     let mut bytes = vec![];
     records.into_iter().for_each(|it| alloy_rlp::Encodable::encode(it.as_ref(), &mut bytes));
@@ -67,7 +75,8 @@ fn renew(chain: &Chain, folder: PathBuf, last: u64) -> Result<Journal> {
     let mut all: Vec<_> = pool.by_hash.values().cloned().collect();
     drop(pool);
     all.sort_unstable_by_key(|it| it.order);
-    let waiting = spelt(all.iter().map(|it| it.tx.encode_canonical_to_vec()));
+    let waiting =
+        spelt(all.iter().map(|it| it.tx.encode_canonical_to_vec()).chain(places(all.iter())));
     lattice_files::replace(&path(last + 1), &waiting, lattice_files::PUBLIC)?;
     for old in numbers(&folder)?.into_iter().filter(|it| *it <= last) {
         fs::remove_file(path(old))?;
@@ -81,13 +90,15 @@ impl Journal {
         let folder = data.join("pool");
         lattice_files::make_folder(&folder)?;
         let (found, mut kept, mut orders) = (numbers(&folder)?, HashMap::new(), 0u64..);
+        let mut placed = vec![];
         for number in &found {
             let mut rest = &fs::read(folder.join(number.to_string()))?[..];
             // The last may be cut short.
             while let Ok(record) = alloy_rlp::Header::decode_bytes(&mut rest, false) {
-                match record.try_into() {
-                    Ok(hash) => _ = kept.remove(&H256(hash)),
-                    Err(_) => _ = kept.insert(keccak(record), (orders.next(), record.to_vec())),
+                match record.len() {
+                    32 => _ = kept.remove(&H256::from_slice(record)),
+                    33 => placed.push(H256::from_slice(&record[1..])),
+                    _ => _ = kept.insert(keccak(record), (orders.next(), record.to_vec())),
                 }
             }
         }
@@ -95,6 +106,9 @@ impl Journal {
         kept.sort_unstable();
         // Most are refused, since they have run.
         kept.iter().for_each(|(_, raw)| _ = admit::take(chain, raw, false));
+        for pooled in placed.into_iter().filter_map(|hash| chain.pool.lock().get(hash)) {
+            pooled.place.get_or_init(count);
+        }
         renew(chain, folder, found.last().copied().unwrap_or_default())
     }
 

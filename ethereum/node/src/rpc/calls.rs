@@ -3,11 +3,11 @@
 use super::params::{Data, Named, Params};
 use super::request::{self, Override};
 use super::{Error, Result, View, quantity};
-use crate::block::{Misfit, cost::Cost, simulation::Simulation};
+use crate::block::{Misfit, calls::revert_reason, cost::Cost, simulation::Simulation};
 use crate::producer::now_s;
 use alloy_eips::eip2930::AccessListItem;
+use ethrex_common::Address;
 use ethrex_common::constants::POST_OSAKA_GAS_LIMIT_CAP;
-use ethrex_common::{Address, U256};
 use revm::context::TxEnv;
 use revm::context::result::{ExecutionResult, HaltReason, ResultAndState};
 use serde_json::{Value, json};
@@ -43,7 +43,7 @@ fn failure(result: &ExecutionResult) -> Option<Error> {
     Some(match result {
         ExecutionResult::Success { .. } => return None,
         ExecutionResult::Revert { output, .. } => {
-            let said = reason(output).map(|text| format!(": {text}")).unwrap_or_default();
+            let said = revert_reason(output).map(|text| format!(": {text}")).unwrap_or_default();
             let error = Error::new(Error::REVERTED, format_args!("execution reverted{said}"));
             Error { data: Some(json!(Data(output.0.clone()))), ..error }
         }
@@ -54,12 +54,6 @@ fn failure(result: &ExecutionResult) -> Option<Error> {
     })
 }
 
-/// The text of Solidity's `Error(string)`.
-fn reason(output: &[u8]) -> Option<&str> {
-    let (words, rest) = output.strip_prefix(&[0x08, 0xc3, 0x79, 0xa0])?.split_at_checked(64)?;
-    str::from_utf8(rest.get(..U256::from_big_endian(&words[32..]).try_into().ok()?)?).ok()
-}
-
 impl View<'_> {
     /// One that is `to_be_sent` will run in a later block than `latest`, where it may take another path.
     fn prepare(&self, params: &Params, to_be_sent: bool) -> Result<Call> {
@@ -67,8 +61,9 @@ impl View<'_> {
             return Err(Error::params("overrides of the block are not supported"));
         }
         let (named, store) = (params.block(1)?, &self.chain.store);
-        let (mut tx, after) =
-            (request::transaction(params, store.config.chain_id)?, self.header(named)?);
+        let after = self.header(named)?;
+        let base_fee = after.base_fee_per_gas.unwrap_or_default();
+        let mut tx = request::transaction(params, store.config.chain_id, base_fee)?;
         let mut header = after.clone();
         if named == Named::Pending || named == Named::Latest && to_be_sent {
             (header.number, header.parent_hash) = (after.number + 1, after.hash());

@@ -1,15 +1,14 @@
 //! Raw blocks, and traces.
 
 use super::params::{Data, Named, Params};
-use super::{Error, Result, View, prestate, server::MAX_ANSWER_BYTES};
-use crate::block::{simulation::Simulation, state::State};
+use super::{Error, Result, View, prestate, quantity, server::MAX_ANSWER_BYTES};
+use crate::block::{calls::Calls, simulation::Simulation};
 use crate::chain::Mined;
+use ethrex_common::types::Transaction;
 use ethrex_crypto::NativeCrypto;
 use ethrex_rlp::encode::RLPEncode;
-use ethrex_vm::Evm;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::sync::Arc;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -73,38 +72,31 @@ impl View<'_> {
         how: &Tracing,
     ) -> Result<Vec<Value>> {
         let parent = self.header(Named::Hash(mined.block.header.parent_hash))?;
-        let (store, block) = (&self.chain.store, &mined.block);
-        let (Options { only_top_call, with_log, diff_mode }, mut bytes) = (&how.tracer_config, 0);
-        let mut bounded = |trace: Value| {
-            bytes += trace.to_string().len();
-            (bytes <= MAX_ANSWER_BYTES)
-                .then_some(trace)
-                .ok_or(Error::new(Error::LIMIT, "response too large"))
-        };
-        match how.tracer {
-            Tracer::Calls => {
-                let state = Arc::new(State::after(store, &parent));
-                let mut vm = Evm::new_from_db_for_l1(state, Arc::new(NativeCrypto));
-                vm.rerun_block(block, Some(some.start))?;
-                let trace = |at| {
-                    bounded(json!(vm.trace_tx_calls(block, at, *only_top_call, *with_log)?.first()))
-                };
-                some.map(trace).collect()
-            }
-            Tracer::Prestate => {
-                let (mut simulation, all) =
-                    (Simulation::new(store, &parent, &block.header)?, &block.body.transactions);
-                for tx in &all[..some.start] {
-                    prestate::apply(&mut simulation, tx, |_, _| Ok(()))?;
-                }
-                let trace = |tx| {
-                    prestate::apply(&mut simulation, tx, |it, read| {
-                        prestate::trace(it, read, *diff_mode)
-                    })
-                };
-                all[some].iter().map(trace).map(|trace| bounded(trace?)).collect()
-            }
+        let Options { only_top_call, with_log, diff_mode } = how.tracer_config;
+        let mut simulation = Simulation::new(&self.chain.store, &parent, &mined.block.header)?;
+        let (all, mut room) = (&mined.block.body.transactions, MAX_ANSWER_BYTES);
+        for tx in &all[..some.start] {
+            prestate::apply(&mut simulation, tx, |_, _| Ok(()))?;
         }
+        let too_large = || Error::new(Error::LIMIT, "response too large");
+        let trace = |tx: &Transaction| {
+            let traced = matches!(how.tracer, Tracer::Calls).then_some(room);
+            *simulation.calls() = Calls { room: traced, with_logs: with_log, frames: vec![] };
+            let trace = prestate::apply(&mut simulation, tx, |simulation, outcome| {
+                if traced.is_none() {
+                    return prestate::trace(simulation, &outcome.state, diff_mode);
+                }
+                let calls = simulation.calls();
+                let mut first = calls.room.and(calls.frames.pop()).ok_or_else(too_large)?;
+                first["gas"] = quantity(tx.gas_limit());
+                first["gasUsed"] = quantity(outcome.result.tx_gas_used());
+                first.as_object_mut().filter(|_| only_top_call).map(|it| it.remove("calls"));
+                Ok(first)
+            })?;
+            room = room.checked_sub(trace.to_string().len()).ok_or_else(too_large)?;
+            Ok(trace)
+        };
+        all[some].iter().map(trace).collect()
     }
 
     pub(super) fn trace_transaction(&self, params: &Params) -> Result {

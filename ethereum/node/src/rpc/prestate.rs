@@ -8,6 +8,7 @@ use alloy_evm::FromRecoveredTx;
 use alloy_primitives::{B256, U256};
 use ethrex_common::types::Transaction;
 use ethrex_crypto::NativeCrypto;
+use revm::context::result::ResultAndState;
 use revm::state::{AccountInfo, EvmState};
 use revm::{Database, DatabaseCommit, context::TxEnv};
 use serde_json::{Map, Value, json};
@@ -18,14 +19,14 @@ type Members = Map<String, Value>;
 pub fn apply<T>(
     simulation: &mut Simulation,
     tx: &Transaction,
-    look: impl FnOnce(&mut Simulation, &EvmState) -> Result<T>,
+    look: impl FnOnce(&mut Simulation, &ResultAndState) -> Result<T>,
 ) -> Result<T> {
     let envelope = TxEnvelope::decode_2718_exact(&tx.encode_canonical_to_vec());
     let sender = tx.sender(&NativeCrypto)?.0.into();
     let env = TxEnv::from_recovered_tx(&envelope.map_err(Error::refused)?, sender);
-    let read = simulation.run(env, Cost::UNBOUNDED).map_err(Error::refused)?.state;
-    let seen = look(simulation, &read)?;
-    simulation.state().commit(read);
+    let outcome = simulation.run(env, Cost::UNBOUNDED).map_err(Error::refused)?;
+    let seen = look(simulation, &outcome)?;
+    simulation.state().commit(outcome.state);
     Ok(seen)
 }
 

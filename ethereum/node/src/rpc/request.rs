@@ -14,14 +14,18 @@ use serde_json::{Map, Value};
 use std::collections::HashMap;
 
 /// Its gas is the most that a `u64` holds, unless it names some.
-pub fn transaction(params: &Params, chain_id: u64) -> Result<TxEnv> {
+pub fn transaction(params: &Params, chain_id: u64, base_fee: u64) -> Result<TxEnv> {
     let mut fields: Map<String, Value> = params.get(0)?;
     fields.retain(|_, value| !value.is_null());
     fields.entry("to").or_insert(Value::Null);
     let tx: GenericTransaction = Params(vec![fields.into()]).get(0)?;
     let fee = |fee: U256| u128::try_from(fee).map_err(|_| Error::params("a fee is too high"));
     let (tip, most) = (tx.max_priority_fee_per_gas, tx.max_fee_per_gas);
-    let gas_price = most.or(tip).map_or(fee(tx.gas_price)?, u128::from);
+    let gas_price = match (most, fee(tx.gas_price)?, tip) {
+        (Some(most), ..) => most.into(),
+        (None, 0, Some(tip @ 1..)) => u128::from(base_fee) + u128::from(tip),
+        (None, price, _) => price,
+    };
     let delegations = tx.authorization_list.iter().flatten().map(|it| {
         let rlp = AuthorizationTuple::from(it.clone()).encode_to_vec();
         alloy_rlp::decode_exact(rlp).map(Either::Left).map_err(Error::params)

@@ -129,3 +129,52 @@ fn a_prestate_has_just_what_its_own_transaction_has_read() {
     let post = json!({ sender: { "balance": balance, "nonce": 1 }, name(CONTRACT): { "storage": { word(0): word(43) } } });
     assert_eq!(trace(true), json!({ "pre": pre, "post": post }));
 }
+
+/// Bug 4443.
+#[test]
+fn a_tip_alone_comes_on_top_of_the_base_fee() {
+    let fields = json!({ "from": name(address(0)), "maxPriorityFeePerGas": "0x1" });
+    assert_eq!(call(&format!("483a03{RETURN_TOP}"), fields, Value::Null), word(1));
+}
+
+fn traced(bench: &Bench, code: &str) -> Value {
+    let (to, input) = (alloy_primitives::TxKind::Create, hex::decode(code).unwrap().into());
+    let hash = bench.send(0, TxEip1559 { to, input, gas_limit: 10_000_000, ..transfer(0) });
+    bench.build();
+    bench.finalize();
+    let how = json!({ "tracer": "callTracer", "tracerConfig": { "withLog": true } });
+    bench.ask("debug_traceTransaction", json!([hash, how]))
+}
+
+/// Bug 4444.
+#[test]
+fn a_trace_names_the_account_that_was_called() {
+    let delegate = Address::repeat_byte(0xdd);
+    let bench = Bench::new(|it| {
+        it["alloc"][name(CONTRACT)] =
+            json!({ "balance": "0x0", "code": format!("0xef0100{delegate:x}") });
+        // It logs, and reverts.
+        it["alloc"][name(delegate)] = json!({ "balance": "0x0", "code": "0x5f5fa060015ffd" });
+    });
+    let trace = traced(&bench, &format!("5f5f5f5f73{CONTRACT:x}611000f45f5fa0"))["result"].take();
+    let made = name(address(0).create(0));
+    let inner = json!({
+        "type": "DELEGATECALL", "from": made, "to": name(CONTRACT), "value": "0x0", "input": "0x",
+        "gas": "0x1000", "gasUsed": "0x183", "output": "0x00", "error": "execution reverted",
+    });
+    assert_eq!(
+        [&trace["type"], &trace["to"], &trace["calls"]],
+        [&json!("CREATE"), &json!(made), &json!([inner])]
+    );
+    assert_eq!(
+        trace["logs"],
+        json!([{ "address": made, "topics": [], "data": "0x", "position": "0x1" }])
+    );
+}
+
+#[test]
+fn a_trace_of_gigabytes_is_refused() {
+    // It calls nobody with a megabyte, until its gas is short.
+    let answer = traced(&with_code("00"), "5b5f5f620f42405f5f5afa50620100005a115f57");
+    assert_eq!(answer["error"]["message"], "response too large");
+}

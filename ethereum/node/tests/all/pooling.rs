@@ -108,6 +108,14 @@ fn start(data: std::sync::Arc<tempfile::TempDir>) -> Bench {
     bench
 }
 
+/// Bug 4441.
+#[test]
+fn a_rollbacks_order_outlives_restarts() {
+    let bench = start(Bench::new(|_| ()).close());
+    let both = rolled_back(&bench, 21_000);
+    assert_eq!(start(start(bench.close()).close()).build(), both);
+}
+
 /// Bug 4440.
 #[test]
 fn a_restart_brings_back_nothing_that_was_dropped() {
