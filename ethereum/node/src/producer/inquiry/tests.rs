@@ -55,14 +55,16 @@ fn any_culprit_is_found_in_a_few_blocks() {
 #[test]
 fn nobody_is_blamed_for_a_block_that_was_only_too_large() {
     let mut model = Model::with(hashes(0..1000));
-    model.drain(|block| block.len() < 600);
+    assert!(model.drain(|block| block.len() < 600) < 100);
     assert_eq!(model.convicted, []);
 }
 
 /// Bug 4066.
 #[test]
 fn nobody_is_blamed_for_an_outage_whenever_it_ends() {
-    for (waiting, tries) in [1, 2, 7].into_iter().flat_map(|it| (1..40).map(move |to| (it, to))) {
+    for (waiting, tries) in
+        [1, 2, 7, 1000].into_iter().flat_map(|it| (1..=100).map(move |to| (it, to)))
+    {
         let mut model = Model::with(hashes(0..waiting));
         (0..tries).for_each(|_| model.try_block(|_| false));
         model.drain(|_| true);
