@@ -125,6 +125,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [formats](decisions/epochs-and-versions/formats.md) | Every format has a version, and another version is refused and never taken for damage. |  |
 | [one-service](decisions/epochs-and-versions/one-service.md) | One service for every epoch |  |
 | [one-version](decisions/epochs-and-versions/one-version.md) | One version in one program |  |
+| [repairing-an-estate](decisions/epochs-and-versions/repairing-an-estate.md) | Each start compares its estate with its peers', and denies only what their lists lack too |  |
 | [retired-keys](decisions/epochs-and-versions/retired-keys.md) | What a later genesis believes of an earlier epoch |  |
 | [revivals](decisions/epochs-and-versions/revivals.md) | A stopped network's keys close it, for a successor that keeps all they can show |  |
 | [revivals-and-quick-proofs](decisions/epochs-and-versions/revivals-and-quick-proofs.md) | A revival keeps every block that has a certificate, and runs none |  |
@@ -153,6 +154,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [pure-core](decisions/gateway/pure-core.md) | The gateway's decisions move into one state machine without I/O, which every seed plays and the command runs. |  |
 | [pure-mail](decisions/gateway/pure-mail.md) | Messages in the gateway's pure core |  |
 | [rare-cases](decisions/gateway/rare-cases.md) | Rare cases of the HTTP interface and of running a gateway, which the manual leaves out. |  |
+| [reading-from-afar](decisions/gateway/reading-from-afar.md) | Following a fast chain from afar |  |
 | [recovery-in-the-core](decisions/gateway/recovery-in-the-core.md) | How the core recovers a lost, old or damaged log |  |
 | [the-archives-ledger](decisions/gateway/the-archives-ledger.md) | The archive's ledger, and when a block is gone |  |
 | [the-core-in-full](decisions/gateway/the-core-in-full.md) | The gateway's core in full: its actions, its records, and what each answer rests on. |  |

@@ -661,7 +661,10 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [3031](bug-3031-a-queue-behind-a-twin.md) | A failover can drop queued blocks of a chain with messages. | fixed |
 | [3032](bug-3032-a-lost-bundle-gets-410.md) | A bundle that a revival has lost gets 410 within its day. | fixed |
 | [4001](bug-4001-a-wrong-key-empties-the-queue.md) | One start with a wrong key deletes the queue. | fixed |
+| [4002](bug-4002-a-200-rests-on-one-disk.md) | A block that got 200 is lost with one disk. | **open** |
 | [4003](bug-4003-an-outage-drops-a-timed-block.md) | An outage drops a block that reads the time, and its descendants. | fixed |
+| [4004](bug-4004-a-late-revival-drops-a-queued-taker.md) | A revival after over a day drops queued blocks that take a message. | **fixed in part** |
+| [4005](bug-4005-a-dropped-parent-that-was-final.md) | A migrated gateway dropped queued blocks whose parent was final. | fixed |
 | [4006](bug-4006-a-measured-block-lapses.md) | A sound block lapses, because its gateway measured too short a time. | fixed |
 | [4007](bug-4007-another-envelope-under-an-id.md) | A standby keeps another envelope under a block's id. | fixed |
 | [4008](bug-4008-a-distant-follower-falls-behind.md) | A distant follower fell behind, and lost blocks for good. | fixed |
@@ -675,6 +678,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4016](bug-4016-prove-missed-a-final-block.md) | `migrate prove` missed a block that the gateway had called final. | fixed |
 | [4017](bug-4017-exported-proofs-verified-nowhere.md) | After a change of validators, `migrate export` wrote proofs that nothing verified. | fixed |
 | [4018](bug-4018-export-after-a-power-cut.md) | After a power cut, `migrate export` left out the last final blocks in silence. | fixed |
+| [4019](bug-4019-a-revival-frees-a-saved-blocks-place.md) | A revival gives a saved block's place to a sibling. | **open** |
+| [4020](bug-4020-stored-blocks-are-not-listed-after-a-revival.md) | After a revival, a gateway on an empty disk signs siblings of stored blocks. | **open** |
 | [4021](bug-4021-moves-hid-a-revived-epochs-bundles.md) | Once all validators had moved, bundles from before a revival got 503. | fixed |
 | [4022](bug-4022-an-older-tip.md) | Other servers gave an older tip after `wait=final`. | fixed |
 | [4023](bug-4023-an-inbox-behind-a-quick-proof.md) | An inbox missed the message of a block that `submit` called final. | fixed |
@@ -689,7 +694,9 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4032](bug-4032-trust-epoch-null.md) | `trustEpoch: null` trusted every retired epoch. | fixed |
 | [4033](bug-4033-ready-with-a-dead-disk.md) | A validator with a dead disk stayed ready. | fixed |
 | [4034](bug-4034-one-cause-hides-another.md) | On a full disk, a gateway's `/readyz` hides a lost block. | fixed |
+| [4035](bug-4035-full-disks-are-not-named.md) | A team is not told that the validators' disks are full. | **fixed in part** |
 | [4036](bug-4036-other-rules-for-a-hash.md) | `rules?hash=` gave another module with 200. | fixed |
+| [4037](bug-4037-a-removed-sender.md) | Blocks still take the letters of a chain that was removed from `--senders`. | fixed |
 | [4038](bug-4038-a-migrated-queue-was-not-listed.md) | `gateway queue` did not see a migrated queue. | fixed |
 | [4039](bug-4039-a-migration-lost-the-token.md) | `migrate gateway` lost the token. | fixed |
 | [4040](bug-4040-two-commands-misled-after-a-revival.md) | Two commands misled after a revival. | fixed |
@@ -698,6 +705,12 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4044](bug-4044-readers-deadlock-an-archive.md) | Readers of history deadlocked an archive, which stayed ready. | fixed |
 | [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | fixed |
 | [4046](bug-4046-two-late-ticks.md) | Two late ticks ended a validator's quick votes. | fixed |
+| [4047](bug-4047-less-work-past-the-knee.md) | Past its limit the network does less, and quick proofs stop. | **open** |
+| [4048](bug-4048-a-start-reads-the-backlog.md) | A restarted sender's next block waits for all its untaken messages to be fetched. | **open** |
+| [4049](bug-4049-submit-waits-for-a-silent-validator.md) | One silent validator holds `submit --senders` up for over 60 s. | **open** |
+| [4050](bug-4050-a-slow-disk-fills-the-memory.md) | A slow disk took a validator past its stated memory. | fixed |
+| [4051](bug-4051-a-slow-archive-grows-the-queue.md) | An archive that is slower than its chain grows the gateway's queue without bound. | fixed |
+| [4052](bug-4052-a-false-second-process.md) | A restarted validator takes itself for a second process. | **open** |
 | [4053](bug-4053-a-page-that-vanishes.md) | Anybody could take over the Solidity verifier. | fixed |
 | [4054](bug-4054-retired-keys-finalize-a-block.md) | The Ethereum node calls a block final on retired keys. | fixed |
 | [4055](bug-4055-the-node-deletes-its-blocks.md) | The Ethereum node deletes its blocks if one small file is missing. | fixed |
@@ -723,7 +736,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4075](bug-4075-the-readmes-commands-race.md) | The Ethereum manual's commands for a real network fail as written. | fixed |
 | [4076](bug-4076-the-node-ignores-the-ca-file.md) | The Ethereum node ignores `LATTICE_CA_FILE`. | fixed |
 | [4077](bug-4077-a-replacement-is-refused-by-rounding.md) | A replacement at 110% of the fee is refused. | fixed |
-| [4200](bug-4200-a-slow-block-begins-a-shortage.md) | One chain's slow block began a shortage, and took all its room. | **fixed in part** |
+| [4200](bug-4200-a-slow-block-begins-a-shortage.md) | One chain's slow block began a shortage, and took all its room. | fixed |
 | [4201](bug-4201-native-code-that-fails.md) | A block on which compiled code fails never lapsed. | fixed |
 | [4220](bug-4220-a-bad-sector-in-the-queue.md) | One bad sector in a final block's queued file stops the chain for good. | fixed |
 | [4221](bug-4221-an-import-skips-unreadable-rules.md) | An import left out rules that it could not read, and said that it was done. | fixed |
@@ -731,9 +744,42 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4223](bug-4223-final-and-then-included.md) | A gateway says `final`, and then `included`, of one block. | fixed |
 | [4224](bug-4224-proven-reads-miss-a-quick-proof.md) | The reads that prove themselves current missed a quick proof. | fixed |
 | [4225](bug-4225-a-bad-sector-in-the-mail.md) | One bad sector in any file of `mail` keeps a gateway from starting. | fixed |
+| [4226](bug-4226-a-failed-verify-used-a-payment-up.md) | A failed `verify` used a payment up. | fixed |
+| [4227](bug-4227-a-refund-was-destroyed.md) | A refund to a full account was destroyed. | fixed |
+| [4228](bug-4228-one-sender-stopped-receive.md) | One sender stopped `receive` for good. | fixed |
+| [4229](bug-4229-too-few-receipts.md) | A sender to many chains gets 429 for good, although every message is taken. | fixed |
+| [4230](bug-4230-the-same-take-is-wrong-mail.md) | The same body, parent, `take` and `time_ms` get `wrong-mail`. | fixed |
+| [4240](bug-4240-a-latecomers-chunks-did-not-count.md) | A latecomer to a revival lost its chunks for the network if its service started first. | fixed |
+| [4241](bug-4241-a-second-rotation-lost-the-key.md) | A second `rotate` took the seated key out of the backup. | fixed |
+| [4242](bug-4242-a-revived-epoch-was-founded-twice.md) | A service founded a revived epoch a second time, beside its whole data. | fixed |
+| [4243](bug-4243-backups-revived-a-closed-epoch.md) | With their backups, operators revived an epoch that had closed, and chains forked. | fixed |
+| [4244](bug-4244-a-revoked-admission-was-seated.md) | An admission that was taken back during a hold got its seat. | fixed |
+| [4245](bug-4245-a-ceremonys-key-was-not-found.md) | After a ceremony, the backup did not give the seat back. | fixed |
+| [4246](bug-4246-leave-before-the-seat.md) | An admitted newcomer that left was told to destroy its key. | fixed |
+| [4247](bug-4247-a-moved-home-counted-as-a-lost-disk.md) | After a turn, `migrate join` took a whole disk for a lost one if its folder had moved. | fixed |
+| [4248](bug-4248-a-mover-was-cut-off-by-a-turn.md) | A validator that had moved was cut off by the next turn. | fixed |
+| [4249](bug-4249-all-had-moved.md) | Once all validators had moved, their epoch could not turn. | fixed |
+| [4250](bug-4250-dismissals-stopped-a-hold.md) | The registrar could keep validators from `hold`, by dismissing them. | fixed |
+| [4251](bug-4251-the-first-genesis-lost-the-network.md) | After a turn, a revival and another turn, the first genesis no longer found the network. | fixed |
+| [4252](bug-4252-a-missed-turn-abandoned-the-first-data.md) | An operator that had missed a turn abandoned its whole data in a revival. | fixed |
+| [4253](bug-4253-an-epoch-was-chosen-by-its-number.md) | Repeating a finished `migrate join --change-failed` hung, and broke the home's commands. | fixed |
+| [4254](bug-4254-a-move-missed-the-closed-epoch.md) | A move never reached the closed epoch, whose bundles then got 503. | fixed |
+| [4255](bug-4255-a-rotation-dropped-private-routes.md) | A rotation dropped the private routes to that validator. | fixed |
 | [4300](bug-4300-unreadable-is-taken-for-absent.md) | A gateway takes a file that it cannot read for a damaged one, or for none. | fixed |
 | [4320](bug-4320-a-stalled-stream-keeps-a-turn.md) | A stream whose client took nothing could hold up other readers. | fixed |
 | [4321](bug-4321-stages-were-lost-silently.md) | A slow reader of `stages=true` lost events without notice. | fixed |
 | [4322](bug-4322-a-sources-forged-blocks.md) | A follower kept and served blocks that its source had made up. | fixed |
 | [4360](bug-4360-a-restart-forgets-transactions.md) | The Ethereum node forgets accepted transactions when it stops. | fixed |
 | [4361](bug-4361-the-ethereum-devnet-loses-a-port.md) | The Ethereum devnet can lose a port before it uses it. | fixed |
+| [4400](bug-4400-leave-undo-cancelled-a-rotation.md) | `leave --undo` cancelled a rotation. | fixed |
+| [4401](bug-4401-a-second-join-kept-the-old-ports.md) | A second `join` kept the old ports without a word. | fixed |
+| [4402](bug-4402-all-have-changed-hosts.md) | An epoch whose validators have all moved to new host names cannot turn. | **open** |
+| [4420](bug-4420-a-pause-while-preparing-again.md) | A pause of the gateway drops a block that it is preparing again. | fixed |
+| [4421](bug-4421-a-standby-changes-a-stated-head.md) | A body becomes final with another head than its team has stated. | fixed |
+| [4422](bug-4422-every-envelope-is-archived.md) | The archive keeps every replaced envelope for good. | fixed |
+| [4423](bug-4423-a-suspension-is-not-named.md) | A stored block of a suspended chain says that it waits for the rate. | fixed |
+| [4424](bug-4424-the-first-id-has-no-bundle.md) | A gateway calls a block final, and its bundle unknown. | fixed |
+| [4440](bug-4440-a-dropped-transaction-returns.md) | A restart brings back a dropped transaction, which pushes out an accepted one. | fixed |
+| [4441](bug-4441-a-restart-after-a-rollback.md) | A restart just after a rollback loses a payment that had a receipt. | fixed |
+| [4443](bug-4443-a-tip-alone-is-refused.md) | An estimate that names only a small tip is refused. | fixed |
+| [4444](bug-4444-a-trace-names-the-wrong-callee.md) | `callTracer` names the wrong callee of a `DELEGATECALL` to an EIP-7702 account. | fixed |

@@ -1,6 +1,6 @@
 # Bug 4200: one chain's slow block began a shortage, and took all its room
 
-**Fixed in part.** Such a block no longer begins a shortage. In one that slow machines have begun, it still holds the other chains up. A tester of the core found it. Version 4 has no shortage rule, and so did not have it.
+**Fixed.** A tester of the core found it. Version 4 has no shortage rule, and so did not have it.
 
 **How it showed.** Two liars among seven backed a valid block of 5 MB that overruns its time. Four seconds later the relay chain declared a shortage on idle machines, and an honest chain got no grant until that block had lapsed. Four such chains in turn held an honest block for 67 s.
 
@@ -11,5 +11,9 @@
 
 **The fix,** of the first: a check in overtime or on trial is no sign of overload. It gets only idle workers, so its age says nothing about them. On machines that are really short, the checks that are on time fall behind as before. The test is `a_check_in_overtime_is_no_sign_of_overload`.
 
-**The second is open,** and `one_chains_stuck_blocks_leave_the_others_a_turn` is expected to fail. The machines then run dry and stop saying that they are busy, so the shortage ends within about 40 s (calculated).
-Counting no chain for more than its share of the room was weighed: in a deep shortage every chain's one block is more than that, so all would get grants at once. A block that later ones have overtaken could be left out instead. That was not tried.
+**The fix of the second.** A chain with nothing under way, which has had less than some chain with a backlog, gets its turn if there is room when no chain counts for more than one turn. The test is `one_chains_stuck_blocks_leave_the_others_a_turn`.
+Counting every chain so for all grants was weighed: backlogs would then grow without a bound.
+
+We first meant to leave that open. But version 5's genesis has other draws, and with them the strategy `unmeasured-chain` failed the landing check: an honest block waited 45.5 s, nearly all of it for a grant behind forty hostile chains' credits. The earlier code gave 48.6 s on the next seed, so it had passed by luck. That run now gives 2.3 s.
+
+**The cost.** While backlogs last, up to twice the room is pending, and a block that has passed them may wait behind them once it is accepted.

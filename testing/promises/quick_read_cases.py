@@ -54,8 +54,8 @@ def proven_reads_miss_no_quick_proof(net: Net) -> bool:
 
     def read(asked: tuple[Server, str]) -> Any:
         server, path = asked
-        ask = lambda: net.ask(server, path.replace("NONCE", os.urandom(32).hex()))
-        return until(path, lambda: (it := ask())["status"] == 200 and it["got"])
+        path = path.replace("NONCE", os.urandom(32).hex())
+        return until(path, lambda: (it := net.ask(server, path))["status"] == 200 and it["got"])
 
     for number in range(1, 6):
         parent = post(net, gateway, b"payment %d" % number, f"parent={parent}&wait=final")["id"]
