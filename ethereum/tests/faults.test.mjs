@@ -100,13 +100,15 @@ test("nothing final is lost when the node or its gateway is killed, and a new no
 });
 
 test("with a gateway that misleads it", async (t) => {
+  // Compiling stops this process, and so would cut the node off at its proxy.
+  const { Token } = compile();
   const net = await Devnet.start(t);
   const honest = (_path, _body, pass) => pass();
   let meddle = honest;
   await net.kill(net.node);
   await net.startNode({ "--gateway": await net.proxy((...request) => meddle(...request)) });
   await net.synced();
-  const token = await net.deploy(0, compile().Token);
+  const token = await net.deploy(0, Token);
 
   await t.test("a transaction that the rules refuse is found, and only that one is dropped", async () => {
     const raws = await Promise.all([...Array(40).keys()].map((nonce) => net.sign(1, { nonce })));
