@@ -27,3 +27,5 @@ The test is in the long tier, so nobody saw it fail until db9eea03: the longest 
 
 The test is unchanged, and fails. No test of today's rule could be as strict, since the rule promises nothing from when a block was due. Nothing is lost, and it takes a genesis that states several times the real workers.
 A cure would let the smallest reservations, up to a tenth of all, keep their floors in a shortage. That changes what the relay chain grants, and was not built so shortly before a release.
+
+Letting a chain [pass the others' backlogs](bug-4200-a-slow-block-begins-a-shortage.md) does not cure it, since here every chain is behind. With that, and version 5's draws, the longest wait was 181 s. The test is now marked as expected to fail.

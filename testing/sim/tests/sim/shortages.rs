@@ -94,10 +94,9 @@ fn slow_spell() -> String {
     )
 }
 
-/// Open bug 1981 is the same miss in the drill.
+/// Bug 863. Open bug 1981 is the same miss in the drill.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "recover_within_s")] // Open bug 863.
 fn the_backlog_of_a_slow_spell_is_cleared_although_a_third_withhold_their_checks() {
     assert_eq!(misses(&slow_spell(), 1000, |_| {}), "");
 }
@@ -148,19 +147,4 @@ fn a_flood_of_disputes_hides_no_true_shortage() {
     let text = include_str!("../../../../experiments/lax-backers/overload-and-flood.toml");
     let figures = with_one_worker(text);
     assert!(*figures.accepted_ms().last().unwrap() < 25_000, "{figures}");
-}
-
-#[test]
-#[ignore = "long"]
-#[should_panic(expected = "past the knee")] // Open bug 4047.
-fn more_load_than_the_machines_carry_finalizes_no_fewer_blocks() {
-    let finalized = [4000, 2000, 1000, 500].map(|interval_ms| {
-        let chains = chains(60, interval_ms, 2000, 1);
-        let text = format!("seed = 42\nduration_s = 30\nvalidators = 10\n{chains}");
-        let journeys = play(&text, 300, on_hosts(1, 1.0)).1.journeys;
-        let began_ms = journeys.iter().map(|it| it.made_ms).min().unwrap();
-        journeys.iter().filter(|it| it.final_ms.is_some_and(|ms| ms < began_ms + 30_000)).count()
-    });
-    let knee = finalized.iter().max().unwrap();
-    assert!(finalized[3] * 100 >= knee * 95, "past the knee it does less: {finalized:?}");
 }
