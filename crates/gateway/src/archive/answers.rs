@@ -79,8 +79,8 @@ impl Gateway {
             (Some(archive), Err(no)) if is_forgetting(&no) => (archive, no),
             (_, told) => return told,
         };
-        // An id tells no number, so any block that the source may yet give may be this one.
-        let may_be_copied = matches!(subject, Subject::Block(_))
+        // A hash tells no number, so any block that the source may yet give may have this id or these rules.
+        let may_be_copied = matches!(subject, Subject::Block(_) | Subject::Terms)
             && self.source().is_some()
             && !(self.is_moving()
                 && archive.ledger.decides(self.final_number(), FILLING_TIME).await);

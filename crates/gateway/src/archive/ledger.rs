@@ -124,10 +124,20 @@ impl Ledger {
         self.change(Books::reopen);
     }
 
-    /// A pass over the source has ended. It has nothing more of the `exhausted` blocks.
-    pub fn note_copy(&self, exhausted: RangeSet<u64>, has_brought_files: bool) {
+    /// A pass over the source has ended, which has given or denied the `answered` ones of those `asked` for.
+    /// Children prove their parents, so an answer is the last word only if no block just above is awaited.
+    pub fn note_copy(
+        &self,
+        asked: &RangeSet<u64>,
+        answered: &RangeSet<u64>,
+        has_brought_files: bool,
+    ) {
         self.change(|books| {
-            books.exhausted.get_or_insert_default().extend(exhausted);
+            let exhausted = books.exhausted.get_or_insert_default();
+            let (lacked, closed) = (asked | &books.given_up, &books.whole | &*exhausted);
+            let runs = answered.iter().flat_map(|it| books.whole.gaps(it));
+            exhausted
+                .extend(runs.filter(|it| closed.contains(&it.end) || !lacked.contains(&it.end)));
             has_brought_files.then(|| books.reopen());
         });
     }
@@ -240,11 +250,27 @@ mod tests {
         let is_gone = async || [ledger.is_gone(1), ledger.decides(1, Duration::ZERO).await];
         ledger.note_list(Listed::default(), true);
         ledger.give_up(1..2, ledger.look());
-        ledger.note_copy(RangeSet::new(), false);
+        ledger.note_copy(&first(), &RangeSet::new(), false);
         assert_eq!(is_gone().await, [false; 2]);
-        ledger.note_copy(first(), true);
+        ledger.note_copy(&first(), &first(), true);
         assert_eq!(is_gone().await, [false; 2]);
         ledger.give_up(1..2, ledger.look());
         assert_eq!(is_gone().await, [true; 2]);
+    }
+
+    /// Bug 4462. Block 2 is here, and the source goes down before it has given block 5.
+    #[test]
+    fn a_block_is_not_gone_while_the_source_may_give_the_child_that_proves_it() {
+        let (ledger, set) = (Ledger::default(), |range| RangeSet::from_iter(Some(range)));
+        let gone_after = |asked, answered| {
+            ledger.note_copy(&set(asked), &set(answered), true);
+            ledger.give_up(1..6, ledger.look());
+            Vec::from_iter((1..6).filter(|it| ledger.is_gone(*it)))
+        };
+        ledger.note_list(Listed::default(), true);
+        ledger.note_whole(2);
+        assert_eq!(gone_after(1..6, 1..5), [1]);
+        assert_eq!(gone_after(3..5, 3..5), [1]);
+        assert_eq!(gone_after(3..6, 3..6), [1, 3, 4, 5]);
     }
 }

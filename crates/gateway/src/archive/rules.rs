@@ -104,16 +104,18 @@ impl Gateway {
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let next = self.final_number() + 1;
+            let mut schedule = BTreeSet::new();
             for rules in scheduled(&self.state.borrow()) {
                 archive.want_rules(rules.hash, rules.from_number.max(next));
+                schedule.insert(rules.hash);
             }
             let named = archive.named.lock().clone();
-            for (&hash, &(number, fate)) in &named {
-                if fate != Fate::Kept && begun.insert(hash) {
+            for (number, hash) in to_tend(&named, &schedule) {
+                if begun.insert(hash) {
                     tending.push(self.tend_module(archive, (number, hash), [&urgent, &other]));
                 }
             }
-            let is_new = |state: &State| scheduled(state).any(|it| !named.contains_key(&it.hash));
+            let is_new = |state: &State| scheduled(state).any(|it| !schedule.contains(&it.hash));
             tokio::select! {
                 _ = self.until(RETRY, is_new) => {}
                 _ = checks.tick() => named.into_keys().for_each(|hash| archive.doubt_rules(hash)),
@@ -210,11 +212,18 @@ impl Gateway {
                 header.rules
             }
         };
-        self.kept_or_told(Subject::Terms, || self.kept_rules(hash), told(Some(hash))).await
+        self.kept_or_told(Subject::Terms, || self.kept_rules(number, hash), told(Some(hash))).await
     }
 
-    async fn kept_rules(&self, hash: Digest) -> Found<TimedRules> {
-        self.read_archive(move |it, _| {
+    async fn kept_rules(&self, number: Option<u64>, hash: Digest) -> Found<TimedRules> {
+        // After a start, no check may have come to the block that names what the source is still to give.
+        let number = number.filter(|_| self.source().is_some());
+        self.read_archive(move |it, network| {
+            if let (Some(number), None) = (number, it.fate(hash))
+                && let Ok(Some(kept)) = it.by_number(network, number)
+            {
+                it.note_rules(&kept.header);
+            }
             let is_sought = it.fate(hash).is_some_and(|fate| fate != Fate::Denied);
             Ok(match it.rules(hash)? {
                 None if is_sought => {
@@ -230,6 +239,22 @@ impl Gateway {
 
 fn scheduled(state: &State) -> impl Iterator<Item = &RulesInfo> {
     state.terms().into_iter().flat_map(|it| &it.schedule)
+}
+
+/// Rules can be kept before they are seen in the `schedule`: at a start, and if they come back.
+fn to_tend(named: &Named, schedule: &BTreeSet<Digest>) -> Vec<(u64, Digest)> {
+    let due = named.iter().filter(|(hash, it)| it.1 != Fate::Kept || schedule.contains(hash));
+    due.map(|(hash, it)| (it.0, *hash)).collect()
+}
+
+/// Bug 4463.
+#[cfg(test)]
+#[test]
+fn rules_that_are_kept_are_tended_once_they_are_scheduled() {
+    let hash = TimedRules { rules: lattice_relay::testing::rules(1), cpu_ms: 1 }.hash();
+    let named = Named::from([(hash, (7, Fate::Kept))]);
+    assert_eq!(to_tend(&named, &BTreeSet::new()), []);
+    assert_eq!(to_tend(&named, &BTreeSet::from([hash])), [(7, hash)]);
 }
 
 /// Bug 4221. Like a bad sector, a folder cannot be read.

@@ -60,6 +60,7 @@ impl Archive {
                 self.read(&path)?.and_then(|it| serde_json::from_slice::<Proof>(&it).ok());
             let proof =
                 offered.filter(|it| it.header == parent && self.is_proof(network, number, it));
+            self.note_rules(&parent);
             self.put_final(number, has_bundle, proof.as_ref())?;
             _ = fs::remove_file(path);
             block = parent;
@@ -72,6 +73,18 @@ impl Archive {
 mod tests {
     use super::{super::ALONE, *};
     use lattice_relay::testing::{Net, chain};
+
+    /// Bug 4461.
+    #[test]
+    fn the_rules_of_a_block_that_only_its_child_proves_are_sought() {
+        let (net, root) = (Net::new(4, 1), tempfile::tempdir().unwrap());
+        let archive = Archive::open(root.path(), &net.validator_set, &chain(0)).unwrap();
+        let parent = net.header(&chain(0), 0);
+        let child = Header { number: 2, parent: parent.id(), ..parent.clone() };
+        archive.put_block(&parent, &[]).unwrap();
+        assert_eq!(archive.imply(&net.validator_set, child, 1).unwrap(), 1);
+        assert_eq!(Vec::from_iter(archive.named.lock().keys().copied()), [parent.rules]);
+    }
 
     /// Bug 2820. A pipe holds the filler in a read until the import has ended.
     #[test]

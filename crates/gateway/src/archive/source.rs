@@ -32,7 +32,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 struct Pass {
     /// It has given these, or said that it never will.
-    exhausted: RangeSet<u64>,
+    answered: RangeSet<u64>,
     taken: u64,
     has_headers: bool,
     /// The blocks that it may give later, and why it has not given the last of them.
@@ -111,9 +111,9 @@ impl Gateway {
         let (pages, pass) = (stream::iter(Vec::from_iter(pages)).map(Ok), Mutex::default());
         let end =
             pages.try_for_each_concurrent(PAGES_AT_ONCE, |it| self.copy_range(it, &pass)).await;
-        let Pass { exhausted, taken, has_headers, passed_over: (passed_over, why) } =
+        let Pass { answered, taken, has_headers, passed_over: (passed_over, why) } =
             pass.into_inner();
-        archive.ledger.note_copy(exhausted, taken > 0 || has_headers);
+        archive.ledger.note_copy(wanted, &answered, taken > 0 || has_headers);
         match end.err().or(why) {
             None => tracing::info!(source, "the archive has all that its source can give"),
             Some(problem) => {
@@ -127,9 +127,11 @@ impl Gateway {
     async fn copy_header(&self, number: u64) -> Result<bool, Problem> {
         let page =
             self.at_source::<HistoryPage>(&format!("history?after={}&count=1", number - 1)).await;
-        let Some(block) = page.ok().and_then(|it| it.blocks.into_iter().next()) else {
-            return Ok(false);
+        let block = match page {
+            Err(error) if is_silence(&error) => return Err(error.into()),
+            page => page.ok().and_then(|it| it.blocks.into_iter().next()),
         };
+        let Some(block) = block else { return Ok(false) };
         Ok(self
             .in_archive(move |it, network| it.take(network, number, (block, false)))
             .await?
@@ -148,6 +150,7 @@ impl Gateway {
         };
         while start < end {
             let path = format!("history?after={}&count={}&bundles=true", start - 1, end - start);
+            let mut is_denied = false;
             let blocks = match self.at_source::<HistoryPage>(&path).await {
                 Ok(page) if page.blocks.is_empty() => {
                     pass_over(end - start, Code::NotFinal.because("it is behind"));
@@ -155,7 +158,7 @@ impl Gateway {
                 }
                 Ok(page) => page.blocks,
                 Err(gone) if matches!(gone.code(), Some(Code::Expired | Code::NoRecord)) => {
-                    pass.lock().exhausted.insert(start..start + 1);
+                    is_denied = true;
                     Vec::new()
                 }
                 Err(error) if is_silence(&error) || error.is_lasting() => return Err(error.into()),
@@ -167,6 +170,9 @@ impl Gateway {
             };
             if blocks.is_empty() && self.copy_header(start).await? {
                 pass.lock().has_headers = true;
+            }
+            if is_denied {
+                pass.lock().answered.insert(start..start + 1);
             }
             let numbered = Vec::from_iter((start..end).zip(blocks));
             start += numbered.len().max(1) as u64;
@@ -182,7 +188,7 @@ impl Gateway {
                     );
                 } else {
                     let mut pass = pass.lock();
-                    pass.exhausted.insert(number..number + 1);
+                    pass.answered.insert(number..number + 1);
                     pass.taken += 1;
                 }
                 Ok::<_, Problem>(())

@@ -48,7 +48,7 @@ pub fn keep_only(validators: &Validators, kept: &[Proof]) {
             ["blocks", ..] => None,
             ["change", "barred"] => return Some(Json(false).into_response()),
             // A stale hand-in would have the gateway run the rules, and these blocks' heads are false.
-            ["admission"] => return no(Code::Stale),
+            ["admission"] | [_, _, "rules"] => return no(Code::Stale),
             _ => return None,
         };
         proof.map(|it| Json(it).into_response()).or(no(Code::Expired))

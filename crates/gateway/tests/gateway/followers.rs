@@ -2,7 +2,7 @@
 
 use crate::{
     archives::{keep_only, settles_with, three_blocks, write_archive},
-    stand_in::{Gateway, Validators, no, until},
+    stand_in::{Gateway, Validators, ZEROS, no, until},
 };
 use axum::{Json, Router, body::Body, extract::Query, response::IntoResponse};
 use lattice_client::Code;
@@ -109,13 +109,15 @@ fn with_bundles(proofs: &[Proof]) -> Vec<FinalBlock> {
 }
 
 /// A source of these blocks. While `fault` is set, it says that in the place of the bundle of block `bad`,
-/// and for block 1 also of the header.
+/// and also of the header if that is block 1 or the source is busy.
 async fn source(blocks: Vec<FinalBlock>, bad: u64, fault: Arc<Mutex<Option<Code>>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let answer = async move |Query(query): Query<BTreeMap<String, String>>| {
         let after: usize = query.get("after").map_or(0, |it| it.parse().unwrap());
-        let fault = fault.lock().filter(|_| bad == 1 || query.contains_key("bundles"));
+        let fault = fault
+            .lock()
+            .filter(|it| bad == 1 || *it == Code::Busy || query.contains_key("bundles"));
         let is_sound = |it: &FinalBlock| fault.is_none() || it.header.number != bad;
         let blocks = Vec::from_iter(blocks[after..].iter().cloned().take_while(is_sound));
         let refusal = fault.filter(|_| blocks.is_empty()).and_then(no);
@@ -171,6 +173,26 @@ async fn a_sources_bad_file_is_passed_over_and_is_not_denied_until_the_source_de
         settles_with(&follower, lost).await;
     };
     tokio::join!(play(None, 0, 200), play(Some(Code::Expired), 1, 410));
+}
+
+/// Bugs 4460 and 4462. The source gives a block without a proof, and falls silent before its child.
+#[tokio::test]
+async fn a_source_that_goes_down_in_mid_copy_causes_no_denial() {
+    let (validators, _, _, proofs) = three_blocks().await;
+    keep_only(&validators, &proofs[2..]);
+    let (mut blocks, fault) = (with_bundles(&proofs), Arc::new(Mutex::new(Some(Code::Busy))));
+    blocks[0].proof = None;
+    let follower = follower(&validators, Some(source(blocks, 2, fault.clone()).await)).await;
+    let reads = ["history?after=0", "rules?number=1", &format!("rules?number=1&hash={ZEROS}")];
+    let statuses = async || {
+        let status = async |it| follower.get(&format!("/v1/chains/chain-0/{it}")).await.0;
+        futures::future::join_all(reads.map(status)).await
+    };
+    settles_with(&follower, 3).await;
+    assert_eq!(statuses().await, [503; 3]);
+    *fault.lock() = None;
+    let decided = until(async || Some(statuses().await).filter(|it| !it.contains(&503))).await;
+    assert_eq!(decided, [200, 200, 409]);
 }
 
 /// Bug 4044. Like a disk that hangs, a pipe neither gives bytes nor fails.
