@@ -5,11 +5,11 @@ import { byId, clock, count, fill, html, seconds } from "./dom.js";
 const ENDS = {
   final: "it can never be undone",
   invalid: "its backers are disabled",
-  orphaned: "an ancestor will never be final",
+  orphaned: "it will never be final",
 };
 
 /** Each step is a name, a class, a time if it is known, and some words. */
-function steps({ timeline: line, stage, saved_ms }, quick) {
+function steps({ timeline: line, stage, saved_ms, reason }, quick) {
   if (!line) return [[stage, "included", saved_ms, ""]];
   const votes = `${line.votes_valid} votes for it, ${line.votes_invalid} against`;
   const timed = [
@@ -17,7 +17,7 @@ function steps({ timeline: line, stage, saved_ms }, quick) {
     ["drawn", "checking", line.drawn_ms, "the beacon drew its checkers"],
     ["approved", "approved", line.approved_ms, `by ${line.approvals}, at level ${line.level}`],
     ["disputed", "disputed", line.disputed_ms, votes],
-    [stage, stage, line.ended_ms, ENDS[stage] ?? ""],
+    [stage, stage, line.ended_ms, (stage === "orphaned" && reason) || (ENDS[stage] ?? "")],
   ];
   const all = [
     ["backed", "included", null, `by validators ${line.backers.join(" and ")}`],

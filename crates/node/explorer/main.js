@@ -36,7 +36,7 @@ function drawHealth(words, tone) {
 }
 
 function drawFigures(view) {
-  const recent = view.waits.filter((wait) => wait.at_ms > view.time_ms - 60_000);
+  const recent = view.waits.filter((wait) => wait.at_ms > view.time_ms + view.lag_ms - 60_000);
   const sum = (field) => recent.reduce((total, wait) => total + field(wait), 0);
   const blocks = sum((wait) => wait.blocks);
   const pending = view.chains.flatMap((chain) => chain.blocks).filter((b) => b.wait_ms === null);
