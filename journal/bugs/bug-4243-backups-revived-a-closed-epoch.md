@@ -15,6 +15,6 @@ An outside tester of the operator's tools found it, in every run. Three of four 
 
 **The fix.** An operator *would know* of a closing if its key still lies among its notes, or its disk has the relay chain. Any other binds itself only after over a third have. A closing takes a quorum, so one of those has endorsed it, and refuses. Meanwhile the command says why it waits, and can be withdrawn. `--change-failed` stands for the operator's word.
 
-**The cost.** If over two thirds lose both their homes and their disks, the revival needs that option. And the count trusts what it counts: liars who bind themselves are among the third, and so is a whole home that was restored from before the turn.
+**The cost.** If over two thirds lose both their homes and their disks, the revival needs that option. And the count trusts what it counts: liars who bind themselves are among the third, and so is a whole home that was restored from before the turn. That is [bug 4521](bug-4521-restored-homes-revive-a-closed-epoch.md). Bugs [4480](bug-4480-a-revivals-backup-counted-as-notes.md) and [4481](bug-4481-older-backups-counted-as-notes.md) were holes in this fix.
 
 **The tests** are `backups_alone_revive_no_epoch_since_it_may_have_closed` and `a_backups_files_are_no_notes`, and in the long tier the case `backups_revive_no_closed_epoch`.

@@ -8,7 +8,7 @@ An outside tester of the operator's tools found it, in every run. Two of four op
 
 **The fix.** The service and the command now find an epoch's data in one way, by the mark that each folder has of its epoch. This also mends bugs 4242 and 4252. If there is no such data, `join` says so at once with `LOST`, while the operator can still interrupt it.
 
-We did not make a lost disk need an option. Operators who follow version 4's manual give none, and the others' disks mostly make up for it. A disk that is merely not mounted thus still counts as lost, if its operator reads past that line.
+We did not make a lost disk need an option. Operators who follow version 4's manual give none, and the others' disks mostly make up for it. A disk that is merely not mounted thus still counts as lost, if its operator reads past that line ([bug 4520](bug-4520-an-unmounted-disk-counts-as-lost.md)).
 
 **The cost** is a listing of two folders when an epoch is founded or its data has moved.
 

@@ -241,12 +241,11 @@ pub fn present_file(config: &Path) -> PathBuf {
     if !config.exists() && aside.exists() { aside } else { config.into() }
 }
 
-/// Whether the key still lies where it began this epoch, among the notes that no backup has. Before
-/// version 5 no epoch closed without its operators' own commands.
+/// Whether the key still lies where it began this epoch, among the notes that no backup has. A revival's
+/// note of founding is none of those, since operators back it up.
 pub fn has_its_notes(key: &Path, epoch: &ValidatorSet) -> bool {
-    epoch.genesis().check_current().is_err()
-        || key.with_file_name("notebook").exists()
-        || key.with_added_extension(format!("founded-{}", epoch.hash())).exists()
+    let founded = key.with_added_extension(format!("founded-{}", epoch.hash()));
+    key.with_file_name("notebook").exists() || epoch.revival().is_none() && founded.exists()
 }
 
 pub fn number_of(epoch: &Path) -> Option<u32> {

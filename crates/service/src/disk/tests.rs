@@ -103,3 +103,20 @@ fn a_backups_files_are_no_notes() {
     fs::create_dir(root.path().join("notebook")).unwrap();
     assert!(has_its_notes(&key, &first));
 }
+
+/// Bugs 4480 and 4481. Such a backup has the note of a revival's founding, or is of an earlier release.
+#[test]
+fn no_backup_of_a_revived_or_older_epoch_has_notes() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden");
+    for name in ["proofs/revived.", "release-1/", "release-2/", "release-3/", "release-4/"] {
+        let json = fs::read(golden.join(format!("{name}genesis.json"))).unwrap();
+        let (root, epoch) = (tempfile::tempdir().unwrap(), ValidatorSet::from_json(&json).unwrap());
+        let key = root.path().join("validator.key");
+        if name.contains("revived") {
+            fs::write(key.with_added_extension(format!("founded-{}", epoch.hash())), "").unwrap();
+        }
+        assert!(!has_its_notes(&key, &epoch), "{name}");
+        fs::create_dir(root.path().join("notebook")).unwrap();
+        assert!(has_its_notes(&key, &epoch), "{name}");
+    }
+}
