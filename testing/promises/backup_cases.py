@@ -33,7 +33,7 @@ def quorum_waits(net: Net, *kept: str) -> bool:
 @case("long")
 def backups_of_a_revival_wait(net: Net) -> bool:
     """Bug 4480. They have all the files that an earlier revival wrote beside the key, and that epoch has closed."""
-    begin(net)
+    begin(net, 30)  # After a revival, a turn waits for the retention.
     each(stop, net.v)
     revive(net, 2)
     notes = [it.name for it in net.v[0].home.glob("validator.key.*")]
