@@ -257,6 +257,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [cpu-third-round](measurements/cpu-third-round.md) | Events look only at their own blocks, and 20 cores for 600 validators is missed |  |
 | [earlier-figures](measurements/earlier-figures.md) | The figures of the first two rounds, and the comparison with Polkadot, are kept here. |  |
 | [figures-before-version-4](measurements/figures-before-version-4.md) | The tables that the manual had for versions 1 to 3: 150 machines, one machine, the simulator and single parts. |  |
+| [first-fixes-of-version-5](measurements/first-fixes-of-version-5.md) | Many chains, a slow disk and a plain drill, before and after the first fixes of version 5 |  |
 | [first-run](measurements/first-run.md) | A fresh virtual machine pays 3 to 5 CPU-seconds for each GB that it first touches, and 600 validators touched 10 GB in their first blocks. What only the first check needs is now made at the start. |  |
 | [five-hundred-machines-whole-reports](measurements/five-hundred-machines-whole-reports.md) | The audit's reports of bde2b999 on 500 machines, with every step of a block and of a view. |  |
 | [full-load-fifth-round](measurements/full-load-fifth-round.md) | A validator that is behind asks each holder for several blocks at once |  |
@@ -266,6 +267,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [full-target](measurements/full-target.md) | Shortened runs of the target's four simulated scenarios, and where a calm block's time goes. |  |
 | [hand-over-scenarios](measurements/hand-over-scenarios.md) | The one-machine scenarios with faults, liars and changes, played whole. None gave a wrong answer. The three of 600 validators had too few cores, and broke the 60 s. |  |
 | [hand-over-timings](measurements/hand-over-timings.md) | The final code in turns with earlier commits. `six-hundred` is a fifth faster than on d7b9d78, `wide-area` is no faster, and `steady` is slower than on the baseline. |  |
+| [loops-of-real-time-tests](measurements/loops-of-real-time-tests.md) | Loops of the tests on real time that changed with version 5 |  |
 | [memory-over-an-hour](measurements/memory-over-an-hour.md) | A validator's memory over an hour |  |
 | [power-loss](measurements/power-loss.md) | We cut the power of real machines, since a kill cannot show a missing sync. Nothing was lost. |  |
 | [quick-proofs-on-one-machine](measurements/quick-proofs-on-one-machine.md) | Two shortened drills before and after quick proofs. `mixed` waits about half as long and passed two runs of three. `wide-area --slow-start` gains nothing at p99 and still fails. |  |
@@ -294,6 +296,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [changed-tests-gateway-3](reviews/changed-tests-gateway-3.md) | Tests that changed when reads began to miss no quick proof |  |
 | [changed-tests-gateway-core](reviews/changed-tests-gateway-core.md) | Tests changed for the gateway's core |  |
 | [changed-tests-gateway-switch](reviews/changed-tests-gateway-switch.md) | Tests that changed when the gateway began to run its core |  |
+| [changed-tests-in-version-5](reviews/changed-tests-in-version-5.md) | The tests that changed with the first fixes of version 5 |  |
 | [changed-tests-judge](reviews/changed-tests-judge.md) | Rules of the outside judge that changed for version 4 |  |
 | [changed-tests-lead-3](reviews/changed-tests-lead-3.md) | Tests that changed with the host function for curves, and one more |  |
 | [changed-tests-lead-4](reviews/changed-tests-lead-4.md) | Why the third stage's landing check failed, and the tests that changed for it |  |

@@ -1,72 +1,85 @@
-# Hand-over at the release of version 4
+# Hand-over after the first stage of the bug round
 
-This stage mended the landing check, played the long tier, measured the targets and cut the manual. No format changed. [The known issues](../docs/known-issues.md) list what is open.
+This stage landed the work that the landing check had refused twice, gave it the formats of [version 5](decisions/epochs-and-versions/version-5.md), and fixed the worst bugs of an outside review of version 4. It began no work on speed. [The known issues](../docs/known-issues.md) list what is open, and [each bug has a page](bugs/README.md) with its test and its cost.
+
+## Open losses and wrong answers
+
+| bug | what happens | was a fix tried? |
+|---|---|---|
+| 4002 | A block that got 200 is lost with its gateway's disk | No |
+| 4013 | An archive that was down for a day, and has no source, misses blocks | No |
+| 4019, 4020 | A revival frees the place of a saved or stored block | No |
+| 4004 | After a revival of over a day, a gateway that was moved from version 3 drops blocks that take a message | It is fixed for later gateways |
+| 4520 | `migrate join` takes an unmounted disk for a lost one | None was found that keeps version 4's steps |
+| 4521 | Whole homes that are restored from before a turn can revive a closed epoch, and fork | No. Three other ways there are closed |
+| 4540 to 4544 | Around preparing a block again: a repeat's stated time is not kept, a standby drops a timed block, and a first id is forgotten. Damage brings a sender back, and a repeat misses a ruling | No. They were found last |
+| 4561, 4562 | `lattice move` on a restored backup reports a false success, or a false damage | No. They were found last |
+| 4065, 4070 | An Ethereum producer can date blocks back. A copy of a running node may not open | Half of 4065 is fixed. 4070 was not tried |
+| 11, 12, 85; 36, 90, 1341, 1601 | As before. The first three are argued to have no fix, and the others are fixed in part | Not in this stage |
+
+Some fixed bugs have a narrow rest, which their pages name and no test shows: 4226 (a kill between a payment's record and its output), 4227 (a producer that bypasses our library), and 4460 (rules by hash alone, just after a follower's start).
+
+**4045 is fixed only in part,** although it was to be fixed first: a burst from 1,024 chains still waits over a minute. We measured that too late to try more, and no test shows it.
+Also open, and losing nothing: 358, 2901 and 4047 (overload), 4035, 4048, 4049, 4052, 4402, 4482, 4560 and 2983. **4047 has no test,** since the simulator does not show it.
+The review's list also has entries that were only read, such as retired keys at gateways, unauthenticated compiled code, and the bridge's lasting trust in old validators. We did not reach those, and not all are in the known issues.
+
+## Fixed
+
+| where | the review's bugs | found in this stage |
+|---|---|---|
+| The gateway's queue and mail | 3031, 4001, 4003, 4005 to 4007, 4028, 4029, 4031, 4037, 4043, 4051 | 4220, 4223, 4225, 4229, 4230, 4300, 4420 to 4424 |
+| Archives, followers and HTTP | 4008, 4009, 4011, 4012, 4024, 4026, 4036, 4041, 4042, and the kind of 4044 | 4221, 4222, 4320 to 4322, 4460 to 4463 |
+| Migrations and revivals | 3032, 4014 to 4018, 4021, 4027, 4030, 4038 | 4240, 4242, 4243, 4247, 4251 to 4253, 4480, 4481 |
+| Turns, keys and moves | | 4241, 4244 to 4246, 4248 to 4250, 4254, 4255, 4400, 4401 |
+| Validators | 4033, 4050, and the locked loop of 4045 | 4200, 4201, 4224 |
+| Payments | | 4226 to 4228 |
+| Ethereum and the verifiers | 4032, 4053 to 4064, 4066 to 4069, 4071 to 4077 | 4360, 4361, 4440, 4441, 4443, 4444 |
+
+The refused work had already fixed 2645, 4010, 4022, 4023, 4025, 4034, 4039, 4040, 4046, and the deadlock of 4044. It had also broken version 4's proofs of a chain's tip, and its letters from idle chains. Both have their old bytes again.
+
+These rules changed, all only in version 5: a chain may pass the others' backlogs in a shortage (4200), a hold ends a turn (4244), an answer to a dismissal is free (4250), an envelope may show 1,024 receipts (4229), and backups alone revive no epoch (4243). `lattice migrate` replays version 4 with today's rules, so **a rule that changes must stay as it was for that version.**
+
+On 016863eb, the review's scripts for its worst bugs no longer show them, but for that of 4045. That of 4006 gives no verdict: its block had not ended after two minutes, and it held once with twice that wait.
+Many new Rust tests were never run without their fix, among them some of bugs 4033 and 4045. The scripts of the review, and nearly all new cases, were seen to fail first. Bugs 4075 and 4401 have no test, and 4245, 4249 and 4251 have theirs partly or wholly in the long tier.
+
+## What the fixes cost
+
+- A gateway keeps dropped and replaced bundles, up to 6 GiB. A queue that is longer than its blocks' `max_age_ms` is prepared several times: 49 to 57 s, against 21.
+- A follower whose source is down gives 503 where it gave 410. An Ethereum node that is 10 s behind gives an error, on which viem's wait for a receipt can throw (4442).
+- A new disk rebuilds the chunks from before a revival without help. That is most of a day at full load, by calculation.
+- In a shortage, up to twice the room can be pending while backlogs last.
+- Most fixes were not timed. [A drill before and after](measurements/first-fixes-of-version-5.md) had too few cores, and shows neither a cost nor a gain.
+
+## The testers
+
+All are models, and none had written what it tested.
+
+| part | finds |
+|---|---|
+| The core | 4200, 4201, and 4224 a second time |
+| Clients, with a record of 113,669 requests under 255 faults | 4220 to 4230. The record also showed 4002, 4003 and 4024. Its checker missed one planted change, so it does not show that promise in the run with liars |
+| The operator's tools | 4240 to 4255, all in the service and turns, which nobody had tested from outside |
+| The first fixes to the queue, with a record of 60,689 requests | 4420 to 4424. Four came with the fix of 4003 |
+| The Ethereum fixes, and the contracts | 4440 to 4444, most from the fixes. Nothing in the contracts |
+| The archive's fixes | 4460 to 4463 |
+| The way from version 4, and the revivals' fixes | 4480 to 4482. Both kinds of upgrade held under load |
+| The later fixes to the queue, with a record of 16,543 requests | 4540 to 4544 |
+| The fixes of payments, turns and moves | 4560 to 4562 |
+
+No tester has met the fixes of 4041, 4050, 4440 to 4444, 4460 to 4463, 4480 and 4481. Those of 4001, 4045, 4051, 4200, 4201, 4220, 4224, 4225, and most of the revivals' and the turns', were only read.
+Leads that nobody followed: read errors on validators' files of untaken messages and of a halt; an import of letters on a full disk; a latecomer's `migrate join` after a further turn; a second `migrate export` with fewer folders; whether `admit` refuses a key that was disabled; and whether honest backers let several interpreted chains begin a shortage.
 
 ## The checks
 
-The third stage's commit failed the landing check. [We found four faults that could do that,](reviews/changed-tests-lead-4.md) two in the product and two in cases. Three more showed on the way: [a lock](bugs/bug-2873-a-lock-that-a-child-still-held.md), and [two races in the Ethereum tests](reviews/changed-tests-evm-4.md).
-On cba5358c, `.ci/run` then passed but for one case, which has been mended. The only later change to the product is how `lattice gateway queue` reads its arguments. This page was written before the run on the final commit.
-An earlier run was stopped halfway, on a machine with a load of 300. It failed a type check, since mended, and a drill of 6 s in which nothing became final in time.
+Version 5's genesis changed every draw, and three checks of the landing tier failed by that. Two tests had relied on their draws. The third was the strategy `unmeasured-chain`, and [a fault of the shortage rule](bugs/bug-4200-a-slow-block-begins-a-shortage.md). The whole landing check then passed on 016863eb. This page was written before the run on the final commit.
 
-**The long tier [has not passed](reviews/the-long-tier-in-parts.md).** `attacks` fails by [bug 358](bugs/bug-358-hoards-on-small-machines.md), `ethereum_module` by [2983](bugs/bug-2983-the-ethereum-module-is-not-reproducible.md), and some acts as below. Of its 129 cases, most held on an earlier commit. Some parts have no verdict.
+[One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading, and [another](measurements/loops-of-real-time-tests.md) the runs and failures of the tests on real time. Several changed tests were merged before their loops had run. The tests that did not change were not looped.
 
-## The main job
-
-[One page](measurements/where-the-time-goes.md) says where the time goes, and what stands in the way. These are p99s in seconds, on 500 machines of two cores, one run each.
-
-| | aim | version 3, as planned from | the third stage's two builds | bde2b999 |
-|---|---|---|---|---|
-| `full-reference` | 3.0 | 5.3 | 3.18, 3.72 | **3.37** |
-| `full-target-light` | 5 | 12 to 14 | 5.14, 8.77 | **19.76** |
-| `full-third-malicious` | 12 | 15.7 from acceptance | 17.4 | **13.88** |
-| A quarter down; 0.5% lost | | | | 5.03; 3.71 |
-
-**All three aims are missed, and the light load is worse than version 3's.** Its fast chains waited to be accepted, probably in a shortage ([2901](bugs/bug-2901-fast-chains-fall-behind-on-full-machines.md)). Each column had other machines.
-**The released code was not played there.** A script of the lead's published an older build under its name. That lacks [the rule for validators with room](bugs/bug-2940-a-flood-began-a-shortage.md), which did not help the light load among 64.
-[Spare checkers](decisions/approval/the-slowest-checkers.md) gain 0.16 s among 200, in turns. [The comparison with version 3 on one machine](measurements/the-path-on-version-4.md) met a noisy host, and judges no aim.
-
-## Losses and wrong answers
-
-| bug | state |
-|---|---|
-| [3031](bugs/bug-3031-a-queue-behind-a-twin.md) | **Open.** On a chain with messages, a failover can drop queued blocks that got 200. The team must prepare them again. The judge still fails an act that meets it |
-| [3032](bugs/bug-3032-a-lost-bundle-gets-410.md) | **Open,** outside the fault model. A bundle that a revival has lost gets 410 within its day |
-| 11, 12, 85; 36, 90, 1341, 1601 | Unchanged. The first three are argued to have no fix, and the others are fixed in part |
-| 2849, 2870 to 2873, 2960, 2980 to 2982, 3000, 3030 | Fixed. That 2870's cause was the one seen, and 2960 the hang of `revived_from_backups`, are inferences |
-
-[The independent record](reviews/promises-of-the-release.md) of cba5358c has 124,781 requests in seven acts, of which five held. `ethereum` failed by 3032. `guests` failed the rule `same` once, which its reader takes for the judge's mistake, unproven.
-Of the 42 plain acts, 18 held on earlier builds, five failed on crowded cores and were not played again, and 19 were not played. [The new ranks of called checkers](decisions/approval/the-slowest-checkers.md) were read, and not attacked.
-
-## Targets
-
-| target | state |
-|---|---|
-| Known losses at their root | The six scripts and `all_restored` hold. **Not met:** the README still lists losses within the fault model, and no cost of halts is recorded |
-| Upgrades from versions 1 to 3, and `rolled_back` | **Met** on cba5358c. Losing 40 disks of 100 was **not played** |
-| [The gateway](measurements/the-gateways-targets.md) | Most rows met, three only on a calm machine. **Missed:** the chain of 100 ms, at 132 of 200 blocks. Mail is not on the core. 999 of 1,000 seeds passed, and the other's bug is fixed |
-| [Simulated waits](measurements/the-path-on-version-4.md) | `burst` **met.** `small` **missed** at 1.41 to 1.45, and `worst` on one seed of three. `third600` and `full-target` were not played |
-| [The meter](measurements/the-meters-targets.md) | **Missed:** 40 s of execution a second, not 60; 255 MB, not 300; 76 checks, not 62. The storms and one seed of the attack met. A sixfold count took 173 s on starved cores, and may be a regression. **Bug 358 is one:** a shortage no longer spares cheap chains |
-| [Ethereum](measurements/the-ethereum-chains-targets.md) | Rates, 64 validators, kills and precompiles **met,** swaps in two runs of three. **Missed:** 411,000 gas for a proof, and a restart took 13.8 s once |
-| Turns | Twenty among 16 held in the third stage only. **The turn among 200 has a case that has never run** |
-| [Memory](measurements/memory-over-an-hour.md) | **Not shown.** At 18 blocks a second the heap is level, and resident memory still gains 0.25 MB a minute |
-| The manual | **Met:** under 19,000 words, and a README under 800. Much of the cut moved to this journal. [A newcomer](reviews/a-newcomer-follows-the-manual.md) and [an operator](reviews/the-operators-guides-followed.md), both models, followed it |
-| The landing check in 25 minutes, ten times in ten | **Missed:** about 35 minutes, and not repeated |
-| Planned deletions | Explained for [the gateway](decisions/gateway/what-is-not-on-the-core.md), [the node](decisions/epochs-and-versions/what-was-not-deleted.md) and [the second harness](decisions/testing/two-outside-checks.md). The flags of overload and `unparsed.rs` stay too. Wide parcels went to `experiments` |
-
-## Replaced tests
-
-Each is in `reviews/changed-tests-*-4.md`, with its check and its second reading. Five tests went with wide parcels. The judge's exemption after a revival is stricter again.
-Nobody else has read the 31 validators of `reads_wait_for_no_unsigned_block`, or the wait from the grant in the act `rationed`.
-The three tests of spare checkers, and those of 2871 and 2873, were never seen to fail. The fix of the drill's late hosts has no test. [The shortage rule's tests](reviews/the-shortages-tests-seen-to-fail.md) caught 27 planted faults of 27.
+**The long tier was not played,** but for its tests of shortages and overload. Of those, `a_flood_of_disputes_keeps_its_limit_on_a_crowded_host` fails in its control without liars, at 32.6 s against 30. It does so without the new rule too, and we have not found the cause.
 
 ## What to do next
 
-1. Bugs 2901 and 358, which are both the shortage rule's. Put its flag in the drill's report, and let small reservations keep their floors. Then play the released code on 500 machines.
-2. Bug 3031, and settle the rule `same` in `guests`.
-3. On a quiet machine: the rest of the long tier, the sixfold count, 40 lost disks of 100 and the turn among 200.
-4. Make the Ethereum module's build independent of its folder, and have `lattice --version` tell releases apart.
-
-## Lessons
-
-- A test that fails now and then can be made to fail always: [hold rulings back](../experiments/late-rulings/README.md), or make it cheap and repeat it. Two such failures were the product's.
-- Check a program's hash before a costly run.
+1. Bugs 4540 to 4544, and 4002, which changes what a post's 200 means. Then 4561, 4562, 4019, 4020, 4521 and 4013.
+2. The rest of 4045, and the shortage rule: bugs 358, 2901 and 4047, and that control. That rule caused the worst of this stage's finds in the core.
+3. The remaining [tests that may fail by chance](reviews/changed-tests-in-version-5.md#the-ten-that-a-review-expected-to-fail-next), some thousands of new seeds, and the long tier.
+4. The review's longer list of promises and its checker, which are not in the project yet.

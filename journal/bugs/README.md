@@ -700,10 +700,11 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4038](bug-4038-a-migrated-queue-was-not-listed.md) | `gateway queue` did not see a migrated queue. | fixed |
 | [4039](bug-4039-a-migration-lost-the-token.md) | `migrate gateway` lost the token. | fixed |
 | [4040](bug-4040-two-commands-misled-after-a-revival.md) | Two commands misled after a revival. | fixed |
+| [4041](bug-4041-the-explorers-false-words.md) | The explorer blamed an ancestor for a lapse, and counted old blocks in a stall. | fixed |
 | [4042](bug-4042-no-answer-after-a-half-close.md) | A client that shut its sending side after a post's body got no answer. | fixed |
 | [4043](bug-4043-a-post-signed-without-end.md) | A gateway signs one block without end, and eats all memory. | fixed |
 | [4044](bug-4044-readers-deadlock-an-archive.md) | Readers of history deadlocked an archive, which stayed ready. | fixed |
-| [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | fixed |
+| [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | **fixed in part** |
 | [4046](bug-4046-two-late-ticks.md) | Two late ticks ended a validator's quick votes. | fixed |
 | [4047](bug-4047-less-work-past-the-knee.md) | Past its limit the network does less, and quick proofs stop. | **open** |
 | [4048](bug-4048-a-start-reads-the-backlog.md) | A restarted sender's next block waits for all its untaken messages to be fetched. | **open** |
@@ -783,3 +784,20 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4441](bug-4441-a-restart-after-a-rollback.md) | A restart just after a rollback loses a payment that had a receipt. | fixed |
 | [4443](bug-4443-a-tip-alone-is-refused.md) | An estimate that names only a small tip is refused. | fixed |
 | [4444](bug-4444-a-trace-names-the-wrong-callee.md) | `callTracer` names the wrong callee of a `DELEGATECALL` to an EIP-7702 account. | fixed |
+| [4460](bug-4460-rules-denied-during-a-copy.md) | A follower that waited for its source denied rules by their hash. | fixed |
+| [4461](bug-4461-rules-of-blocks-without-proofs.md) | A follower left out the rules of blocks without proofs. | fixed |
+| [4462](bug-4462-a-copied-block-was-called-expired.md) | A follower called copied blocks expired when its source went down in mid-copy. | fixed |
+| [4463](bug-4463-rules-lost-after-a-start-in-an-outage.md) | After a start during an outage, damaged rules were lost at the next upgrade. | fixed |
+| [4480](bug-4480-a-revivals-backup-counted-as-notes.md) | The backup that follows a revival got past the guard against closed epochs. | fixed |
+| [4481](bug-4481-older-backups-counted-as-notes.md) | Backups from before the hand-over to version 5 revived the closed epoch. | fixed |
+| [4482](bug-4482-a-latecomer-runs-the-stopped-epoch.md) | A latecomer whose service started first keeps running the stopped epoch's validator. | **open** |
+| [4520](bug-4520-an-unmounted-disk-counts-as-lost.md) | `migrate join` takes a disk that is not mounted for a lost one. | **open** |
+| [4521](bug-4521-restored-homes-revive-a-closed-epoch.md) | Whole homes that are restored from before a turn can revive the closed epoch. | **open** |
+| [4540](bug-4540-a-repeats-time-is-not-kept.md) | A body becomes final with another time than a repeat has stated. | **open** |
+| [4541](bug-4541-a-standby-drops-a-timed-block.md) | A standby drops a block of which nothing was stated. | **open** |
+| [4542](bug-4542-a-first-id-is-forgotten.md) | An archive calls the first id of a final block unknown. | **open** |
+| [4543](bug-4543-damage-brings-a-sender-back.md) | Damage to `mail/senders` brings a removed sender back. | **open** |
+| [4544](bug-4544-a-repeat-misses-a-ruling.md) | A second gateway calls a ruled body `included`. | **open** |
+| [4560](bug-4560-a-new-port-and-url-stop-turns.md) | Moves of the mesh's port and the API's host can stop all turns. | **open** |
+| [4561](bug-4561-a-move-from-a-backup-is-lost.md) | `lattice move` on a restored backup reports success, and the live epoch never follows. | **open** |
+| [4562](bug-4562-a-sound-key-is-called-damaged.md) | `lattice move` calls a backup's sound key damaged. | **open** |

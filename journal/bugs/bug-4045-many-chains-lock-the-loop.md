@@ -1,6 +1,6 @@
 # Bug 4045: many chains locked the validators' event loops
 
-**Fixed.** An outside tester of the limits found it.
+**Fixed in part.** The loop no longer locks, but such a burst still waits over 40 s on validators of one core. An outside tester of the limits found it.
 
 **How it showed.** 1,024 chains handed in 100 bytes at the same moment, and only 523 blocks were final after 70 s. An outage of 20 s among 800 chains left one block a second, and waits of 136 s.
 
@@ -14,6 +14,8 @@
 
 The importer's loop already gave every queue a turn. The engine's and the gateway's serve their own answers first, which peers cannot multiply.
 
-**What is left.** Choosing a slice, and making room for a hand-in, each still pass over the queue once.
+**What is left.** [In three runs each,](../measurements/first-fixes-of-version-5.md) the dropped requests went from about 200,000 to almost none, and four times as many blocks became final. But all three still failed the tester's limit of 20 s, with longest waits of 43 to over 76 s.
+In one profile of a validator in that state, the event loop had 17% of the samples, the HTTP threads 51%, and the threads that check blocks 0.4%. Hundreds of hand-ins waited for those, and expired after 30 s. They run at a low priority, so we take it that the polls and retries of 1,024 gateways starve them. A fix for that was not tried.
+Choosing a slice, and making room for a hand-in, each still pass over the queue once.
 
-**The tests.** `asking_for_every_chains_wait_takes_a_few_lookups_for_each` counts the lookups among 1,000 chains. Two in `fair.rs` cover the turns.
+**The tests.** `asking_for_every_chains_wait_takes_a_few_lookups_for_each` counts the lookups among 1,000 chains. Two in `fair.rs` cover the turns. **No test shows what is left:** our harness starts gateways one by one, and a case with 1,024 did not reach its burst in time.

@@ -1,0 +1,45 @@
+# The tests that changed with the first fixes of version 5
+
+Each was read by a tester who had written none of the changes. All are models, and read the diffs without running them. Tests that only gained a version number or a new field are left out.
+
+## Milder than before
+
+| test | why it changed | what it no longer checks |
+|---|---|---|
+| `a_slow_hand_in_outlasts_long_polls_and_idle_connections` | A sleep stood for a poll's being seated | That 1,100 polls evict the oldest. It may send up to 2,300 |
+| `a_follower_rebuilds_the_state_from_an_archive_…` | Two payments and a start had to fit into 12 s | That another gateway's blocks, fetched after a crash, are served once they have expired. Only their fetching is checked, in another test |
+| `any_culprit_is_found_in_a_few_blocks` | The Ethereum node's search is new | It allows 45 tries, not 12. They are counted differently |
+| `upgrade_from_2`, `upgrade_from_3` | They share code with version 4's case | That the kept queue is the second epoch's. Every queued block must still become final |
+| `key_changes.rs`, and the cases that use `gateway_cases.drop` | A dropped block keeps its bundle | A start on a disk that has a drop without its bundle |
+| `behind_a_twin`, `behind_a_twin_after_a_revival` | They now expect `final`, as bug 3031 needs | That a block which is dropped behind a twin frees its place |
+| `expiry.rs` | Two now expect `final`, as bug 4029 needs | A repeat on a parent that is both `expired` and the tip |
+| `stored_under_a_new_key`, `joined_under_a_new_key` | They get their drop from `queue drop` | That the drop took effect. This should be put back |
+| `crowded_out.rs`, its test of 8 s | Seating all squatters and finality shared that time | Finality in 8 s. The block must be stored by then, which is before any squatter leaves, and be final in a minute |
+
+## As strict, or stricter
+
+| test | why it changed |
+|---|---|
+| Two in `crates/cli/tests/workers` | A slow interpreted run could start the compiler, which was counted as a worker. That failed the last landing check |
+| `lost_gateway.rs` | It took any report for `Stored`, and slept for the validators' end |
+| `asks_for_availability_votes_are_dear_…` | With the fair event loop, no queue forms on a disk that takes no time. Its reads now take 5 ms |
+| `the_next_leader_shows_a_notarization_…`, `an_overdue_block_is_checked_by_…` | Each relied on a draw that version 5's genesis does not give |
+| `overwritten_upgrade`, `stored_before_a_change` | Their set-ups raced the chain's rate, and each lost once on crowded cores |
+| The producer's `ends.rs`, `disks.rs` and `lost_disks.rs`; `final_under_its_first_id` | A change of keys no longer drops a queue, so they get their drop in another way |
+| `dropped_mail`, `shifted_mail`, `too_old_after_a_restart`, `mail_answers` | A block that is too old is prepared again, so they state its time |
+| `twins_with_other_messages` and `failover_cases.fail_over` | The bundle must stay, and the block become final |
+| `a_follower_begins_with_nothing` | It demanded the false 410 of bug 4026 |
+| The bridge's `forgeries.test.mjs` | Pages come from `makePage` |
+| `faults.test.mjs` | A node that has just started says that it is syncing. A compiler stopped the test's own proxy |
+| `a_balance_cannot_be_forged`, `vectors::with_witness`, `recorded_calls` | The node runs the rules' own EVM |
+
+Nobody else has read two changes to the helpers of the gateway's tests of followers, which came with bugs 4460 and 4462. They change no assertion.
+
+## Marks
+
+`slow_chains_leave_a_late_chain_its_turn` failed without a mark, and is now expected to fail (bug 358). `the_backlog_of_a_slow_spell_is_cleared_…` now holds, so its mark is gone. We do not know whether a fix or the new draws did that.
+
+## The ten that a review expected to fail next
+
+Four were changed: `crowded_out.rs`, `lost_gateway.rs`, `strangers.rs`, and the Ethereum devnet's ports. The starvation behind the cases of quick proofs was [already fixed](../bugs/bug-4046-two-late-ticks.md), and the cases that kill after `wait=final` [had been played with late rulings](changed-tests-lead-4.md).
+**Not changed:** the two cases whose kill must beat a ruling, the two races in `exits.rs`, and the ranges of CPU time in `heavy.rs`. Nor were thousands of new seeds played.
