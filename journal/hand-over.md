@@ -20,7 +20,7 @@ This stage landed the work that the landing check had refused twice, gave it the
 Some fixed bugs have a narrow rest, which their pages name and no test shows: 4226 (a kill between a payment's record and its output), 4227 (a producer that bypasses our library), and 4460 (rules by hash alone, just after a follower's start).
 
 **4045 is fixed only in part,** although it was to be fixed first: a burst from 1,024 chains still waits over a minute. We measured that too late to try more, and no test shows it.
-Also open, and losing nothing: 358, 2901 and 4047 (overload), 4035, 4048, 4049, 4052, 4402, 4482, 4560 and 2983. **4047 has no test,** since the simulator does not show it.
+Also open, and losing nothing: 358, 2901 and 4047 (overload), 4035, 4048, 4049, 4052, 4402, 4482, 4560, 4580 and 2983. **4047 has no test,** since the simulator does not show it.
 The review's list also has entries that were only read, such as retired keys at gateways, unauthenticated compiled code, and the bridge's lasting trust in old validators. We did not reach those, and not all are in the known issues.
 
 ## Fixed
@@ -71,7 +71,8 @@ Leads that nobody followed: read errors on validators' files of untaken messages
 
 ## The checks
 
-Version 5's genesis changed every draw, and three checks of the landing tier failed by that. Two tests had relied on their draws. The third was the strategy `unmeasured-chain`, and [a fault of the shortage rule](bugs/bug-4200-a-slow-block-begins-a-shortage.md). The whole landing check then passed on 016863eb. This page was written before the run on the final commit.
+Version 5's genesis changed every draw, and three checks of the landing tier failed by that. Two tests had relied on their draws. The third was the strategy `unmeasured-chain`, and [a fault of the shortage rule](bugs/bug-4200-a-slow-block-begins-a-shortage.md). The whole landing check then passed on 016863eb. 
+**On 1780e3c0, in a fresh clone, it failed one test:** a new seed showed [bug 4580](bugs/bug-4580-a-lost-rival-is-not-named.md), which is open. The next commit only records that bug and pins its seed as an expected failure. Being another tree, it draws other seeds, so its passing does not mend anything. The whole check was not run on it.
 
 [One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading, and [another](measurements/loops-of-real-time-tests.md) the runs and failures of the tests on real time. Several changed tests were merged before their loops had run. The tests that did not change were not looped.
 
@@ -79,7 +80,7 @@ Version 5's genesis changed every draw, and three checks of the landing tier fai
 
 ## What to do next
 
-1. Bugs 4540 to 4544, and 4002, which changes what a post's 200 means. Then 4561, 4562, 4019, 4020, 4521 and 4013.
+1. Bug 4580, which can fail a landing check. Bugs 4540 to 4544, and 4002, which changes what a post's 200 means. Then 4561, 4562, 4019, 4020, 4521 and 4013.
 2. The rest of 4045, and the shortage rule: bugs 358, 2901 and 4047, and that control. That rule caused the worst of this stage's finds in the core.
 3. The remaining [tests that may fail by chance](reviews/changed-tests-in-version-5.md#the-ten-that-a-review-expected-to-fail-next), some thousands of new seeds, and the long tier.
 4. The review's longer list of promises and its checker, which are not in the project yet.

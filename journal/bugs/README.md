@@ -801,3 +801,4 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4560](bug-4560-a-new-port-and-url-stop-turns.md) | Moves of the mesh's port and the API's host can stop all turns. | **open** |
 | [4561](bug-4561-a-move-from-a-backup-is-lost.md) | `lattice move` on a restored backup reports success, and the live epoch never follows. | **open** |
 | [4562](bug-4562-a-sound-key-is-called-damaged.md) | `lattice move` calls a backup's sound key damaged. | **open** |
+| [4580](bug-4580-a-lost-rival-is-not-named.md) | A post is told to wait for a rival that its gateway has lost. | **open** |

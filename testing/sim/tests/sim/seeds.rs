@@ -70,6 +70,13 @@ fn new_seeds_keep_every_promise() {
     }
 }
 
+/// A queued block's bundle rots, its poster never returns, and the other posters name their parent.
+#[test]
+#[should_panic(expected = "it never came about")] // Open bug 4580.
+fn a_post_that_names_its_parent_is_told_of_a_lost_rival() {
+    play(&Plan::new(167_895_113_419_610)).unwrap();
+}
+
 #[test]
 fn a_seed_fails_when_a_block_waits_a_minute_with_a_quorum_that_is_well() {
     // No fault of a plan stops a sound network for so long, but disks this slow do.
