@@ -278,6 +278,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [the-meters-targets](measurements/the-meters-targets.md) | The peaks among 600, the storms and the overloads, each beside its target and its limit. |  |
 | [the-pace-among-600](measurements/the-pace-among-600.md) | Three drills before and after the last changes of the pace. Waits are shorter, an overloaded network ends fewer blocks, and two drills still miss their limits. |  |
 | [the-path-on-version-4](measurements/the-path-on-version-4.md) | The simulated waits of version 4 beside their aims, why attacks still miss theirs, and two noisy comparisons on one machine. |  |
+| [version-5-on-500-machines](measurements/version-5-on-500-machines.md) | Where the time goes in version 5, with a machine for each of 500 validators, before and after the work on speed. |  |
 | [what-the-simulator-flatters](measurements/what-the-simulator-flatters.md) | What the simulator flatters, and the floors of saving and fetching |  |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | Every step of a block among 500 machines, by the validators' own clocks, beside the hardware's limit, and what stands in the way. |  |
 | [wide-area-tail](measurements/wide-area-tail.md) | Why the quick proof moved the median of `wide-area --slow-start`, and not its p99. |  |
