@@ -4,7 +4,9 @@ summary: "Every step of a block among 500 machines, by the validators' own clock
 
 # Where the time goes
 
-## Today's table
+[Version 5 has later tables.](version-5-on-500-machines.md)
+
+## The table of bde2b999
 
 **The aims of 3.0, 5 and 12 s are all missed.** Every honest block became final, no invalid one did, and no honest validator was punished. All 500 hosts gave their records and ended with code 0, in all five drills.
 
