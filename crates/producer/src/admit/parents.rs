@@ -106,8 +106,22 @@ impl Producer {
                 let why = "the parent is not seen on the relay chain, nor in this queue: post it here first";
                 return Err(Halt::Blind(Code::Unavailable.because(why)));
             }
-            _ => contested(rival.and_then(|id| self.view.header(id)).map(Header::tip)),
+            _ => {
+                let rival = rival.and_then(|id| self.view.header(id)).map(Header::tip);
+                self.with_what_it_lacks(contested(rival), parent.number + 1)
+            }
         }))
+    }
+
+    /// A rival that cannot be delivered never gets out of the way, so a mere repeat would not help.
+    fn with_what_it_lacks(&self, contest: Problem, number: u64) -> Problem {
+        let mut up_to_it = self.path.offered().take_while(|(post, _)| post.number <= number);
+        match self.lacks().filter(|_| up_to_it.any(|(post, _)| self.lacks_bundle_of(post))) {
+            Some(lack) => {
+                Problem { detail: format!("{}; but {}", contest.detail, lack.detail), ..contest }
+            }
+            None => contest,
+        }
     }
 
     /// Fails if the parent does not lead to the final tip, as far as headers tell.

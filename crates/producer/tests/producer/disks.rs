@@ -48,6 +48,23 @@ fn a_damaged_bundle_keeps_its_place_until_a_repeat_mends_it() {
     assert_eq!(bench.handed_in, [first.id()].into());
 }
 
+/// Bug 4580.
+#[test]
+fn a_contest_names_a_lost_block_only_if_that_holds_the_rival_up() {
+    let mut bench = Bench::new();
+    let [first, second, _] = bench.queue(["a", "b", "c"]);
+    bench.disk.retain(|key, _| !key.is_bundle() || key.number() != 2);
+    bench.restart();
+    bench.run(100);
+    for (parent, is_held_up) in [(BlockId::ZERO, false), (first.id(), true), (second.id(), true)] {
+        let no = bench.ask(post("other", Some(parent))).unwrap_err();
+        let says = |what: &str| no.detail.contains(what);
+        let names_it = says(&format!("waits for block 2, {}", second.id()));
+        assert_eq!(no.code, Code::Contested);
+        assert_eq!((names_it, says("--force-block 2")), (is_held_up, is_held_up), "{no}");
+    }
+}
+
 #[test]
 fn records_give_the_same_queue_in_any_order_and_twice() {
     let mut bench = Bench::new();

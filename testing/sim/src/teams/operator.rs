@@ -20,12 +20,18 @@ fn word_after<'a>(text: &'a str, start: &str) -> Option<&'a str> {
 
 impl Operator {
     pub fn hear(&self, yard: &Yard, at: usize, reply: Option<&Result<BlockStatus, Problem>>) {
-        let Some(Err(Problem { code: Code::NotSynced, detail, .. })) = reply else { return };
+        let Some(Err(Problem { code, detail, rival, .. })) = reply else { return };
+        // Its poster may be a stranger, who never brings it again.
+        let lost_rival = rival.as_ref().filter(|_| detail.contains("which its disk lacks"));
+        if *code != Code::NotSynced && lost_rival.is_none() {
+            return;
+        }
         let (last, count) = &mut self.0.lock()[at];
         *count = if last == detail { *count + 1 } else { 1 };
         last.clone_from(detail);
         let awaited =
             word_after(detail, "waits for block ").and_then(|it| it.parse::<BlockId>().ok());
+        let awaited = lost_rival.map(|it| it.id).or(awaited);
         let is_hopeless = detail.contains("is damaged")
             || awaited.is_some_and(|id| !yard.posts.lock().is_certified(id));
         if *count >= COMPLAINTS && is_hopeless {

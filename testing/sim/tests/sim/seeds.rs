@@ -72,7 +72,6 @@ fn new_seeds_keep_every_promise() {
 
 /// A queued block's bundle rots, its poster never returns, and the other posters name their parent.
 #[test]
-#[should_panic(expected = "it never came about")] // Open bug 4580.
 fn a_post_that_names_its_parent_is_told_of_a_lost_rival() {
     play(&Plan::new(167_895_113_419_610)).unwrap();
 }
