@@ -6,8 +6,8 @@ import subprocess
 from typing import Any
 
 from acts import each
-from crossing_cases import settled_answer
 from net import LATTICE, Net, Server, at_once, rules
+from patience import settled_answer
 from postman import until
 from registry import case
 from revivers import join, meeting, must_migrate, revive
