@@ -2,10 +2,12 @@
 
 use crate::{
     devnet::{Devnet, Running, free_port, text, until},
+    outrun::outrun,
     web,
 };
 use lattice_executor::toy;
 use lattice_protocol::{ChainInfo, queue};
+use serde_json::Value;
 use std::{fs::File, thread::sleep, time::Duration};
 
 /// Whoever has seen it can have it obeyed once a block is final, so it must not be called rejected.
@@ -154,22 +156,16 @@ pub fn a_block_that_waits_for_its_chains_rate_says_so(net: &Devnet, chain: &str)
 pub fn an_upgrade_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, chain: &str) {
     let terms = || net.json(&["chain", "show", chain]);
     let producer = text(&terms()["producers"][0]).to_owned();
-    let mut variants = 1..;
-    for (earlier, order) in [(&[][..], &["--from=1"][..]), (&["--from=900"], &[])] {
-        until("the upgrade loses a race", || {
-            let module = net.file("outrun", &toy::padded(variants.next().unwrap(), 2000));
-            let upgrade = ["chain", "upgrade", chain, &module, "--key", net.key(chain)];
-            let before = net.json(&[&upgrade, earlier].concat());
-            let rival = ["chain", "producers", chain, &producer, "--key", net.key(chain)];
-            let mut rival = net.command(&rival).spawn().unwrap();
-            let raced = net.command(&[&upgrade, order].concat()).output().unwrap();
-            rival.wait().unwrap();
-            let after = terms();
-            let has_lost = after["schedule"] == before["schedule"];
-            assert_eq!(raced.status.success(), !has_lost, "{order:?}: {after}");
-            net.prints(&[&upgrade[..], &["--from=1"]].concat());
-            has_lost.then_some(())
-        });
+    let rival = ["chain", "producers", chain, &producer, "--key", net.key(chain)];
+    for (variant, earlier, order) in [(1, &[][..], &["--from=1"][..]), (2, &["--from=900"], &[])] {
+        let module = net.file("outrun", &toy::padded(variant, 2000));
+        let upgrade = ["chain", "upgrade", chain, &module, "--key", net.key(chain)];
+        let before = net.json(&[&upgrade, earlier].concat());
+        let lost = outrun(net, &[&upgrade, order].concat(), &rival);
+        assert_eq!(terms()["schedule"], before["schedule"], "{order:?}");
+        assert_eq!(lost.status.code(), Some(1), "{order:?}: {lost:?}");
+        assert_ne!(net.json(&[&upgrade, order].concat())["schedule"], before["schedule"]);
+        net.prints(&[&upgrade[..], &["--from=1"]].concat());
     }
 }
 
@@ -177,24 +173,18 @@ pub fn an_upgrade_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet
 pub fn a_cut_that_lost_its_place_does_not_pass_for_one_like_it(net: &Devnet, chain: &str) {
     let terms = || net.json(&["chain", "show", chain]);
     let (producer, key) = (text(&terms()["producers"][0]).to_owned(), net.key(chain));
-    let mut turns = 1..;
-    until("the cut loses a race", || {
-        let turn = turns.next().unwrap();
-        let bytes = 9000 - turn;
-        let cut = ["chain", "limits", chain, "--bundle-bytes", &bytes.to_string(), "--key", key];
-        let at_once = [&cut[..], &["--from=1"]].concat();
-        net.prints(&cut);
-        let module = net.file("undercut", &toy::padded(turn, 2000));
-        net.prints(&["chain", "upgrade", chain, &module, "--key", key]);
-        let rival = ["chain", "producers", chain, &producer, "--key", key];
-        let mut rival = net.command(&rival).spawn().unwrap();
-        let raced = net.command(&at_once).output().unwrap();
-        rival.wait().unwrap();
-        let after = terms();
-        let mut spared = after["schedule"].as_array().unwrap().iter();
-        let has_lost = spared.any(|it| it["limits"]["bundle_bytes"].as_u64().unwrap() > bytes);
-        assert_eq!(raced.status.success(), !has_lost, "{after}");
-        net.prints(&["chain", "upgrade", chain, &module, "--key", key, "--from=1"]);
-        has_lost.then_some(())
-    });
+    let spares_some = || {
+        let is_spared = |it: &Value| it["limits"]["bundle_bytes"].as_u64().unwrap() > 9000;
+        terms()["schedule"].as_array().unwrap().iter().any(is_spared)
+    };
+    let cut = ["chain", "limits", chain, "--bundle-bytes=9000", "--key", key];
+    let at_once = [&cut[..], &["--from=1"]].concat();
+    net.prints(&cut);
+    let module = net.file("undercut", &toy::padded(1, 2000));
+    net.prints(&["chain", "upgrade", chain, &module, "--key", key]);
+    let lost = outrun(net, &at_once, &["chain", "producers", chain, &producer, "--key", key]);
+    assert!(spares_some());
+    assert_eq!(lost.status.code(), Some(1), "{lost:?}");
+    net.prints(&at_once);
+    assert!(!spares_some());
 }
