@@ -3,33 +3,48 @@
 //! Of `faulty + 1` matching votes one is honest, so they prove the verdict. Checking by everybody
 //! would triple the price of a false dispute, and a third of the validators can open one each. So
 //! validators join in rounds, and those still waiting when the proof has come vote on it.
+//!
+//! They join in the order of their tickets. So the first are those whose approvals the block needs
+//! anyway, and each validator gets an even share of a flood. The order decides only who works first.
 
-use crate::Config;
-use lattice_protocol::{BlockId, Digest, Thresholds, ValidatorIndex};
+use crate::{Config, assignment::at_least};
+use lattice_protocol::{Level, Needs, TRANCHES, Thresholds};
 
-/// By how many the votes that uphold a block are fewer, while so many liars are exposed.
-pub fn spared_votes(config: &Config, thresholds: Thresholds, exposed: usize) -> usize {
-    exposed.min((thresholds.faulty() + 1).saturating_sub(config.least_followed_votes.max(1)))
+/// By how many the votes that uphold a block are fewer, while there are so many liars among the others.
+pub fn spared_votes(config: &Config, thresholds: Thresholds, liars: usize) -> usize {
+    liars.min((thresholds.faulty() + 1).saturating_sub(config.least_followed_votes.max(1)))
 }
 
-/// A validator's round in a block's dispute, from 0. It need not be secret: it decides only who
-/// works first, and in the end everybody does. Those whose votes are spared wait for one round.
-pub fn round(
-    config: &Config,
-    thresholds: Thresholds,
-    block: BlockId,
-    me: ValidatorIndex,
-    exposed: usize,
-) -> u64 {
-    let least_percent = 100 * config.first_participants_least / thresholds.size() as u64;
-    let first = config.first_participants_percent.max(least_percent);
-    let lot = 1 + Digest::of("jury", &(block, me)).number() % 100;
-    let spared = (100 * spared_votes(config, thresholds, exposed) / thresholds.two_thirds()) as u64;
-    let round = lot.saturating_sub(first).div_ceil(config.later_participants_percent);
-    round.max((spared > 0 && lot + spared > first).into())
+/// The highest tranche of the first round. Even if a third never vote, it gives the block its certificate,
+/// and the votes that the rest follow.
+pub fn first_level(config: &Config, thresholds: Thresholds, needs: &Needs, liars: usize) -> Level {
+    let votes = thresholds.faulty() + 1 - spared_votes(config, thresholds, liars);
+    let suffices = |&level: &Level| {
+        let chance = f64::from(level) / f64::from(TRANCHES);
+        let expected = at_least(thresholds.two_thirds(), chance, config.participants_margin);
+        expected >= votes.max(needs.at(level)) as f64
+            && chance * thresholds.size() as f64 >= config.first_participants_least as f64
+    };
+    (1..TRANCHES).find(suffices).unwrap_or(TRANCHES)
+}
+
+/// The round of a tranche, from 0.
+pub fn round(config: &Config, first: Level, tranche: Level) -> u64 {
+    u64::from(tranche.saturating_sub(first)).div_ceil(config.later_participants_percent)
 }
 
 /// Whether `round` has begun in a dispute of this age. The first round's votes get a double wait.
 pub fn has_begun(config: &Config, round: u64, age_ms: u64) -> bool {
     round == 0 || age_ms >= (round + 1) * config.participation_round_ms
+}
+
+#[cfg(test)]
+#[test]
+fn the_first_round_shrinks_with_the_liars_that_are_known_but_still_makes_a_certificate() {
+    let first = |size: usize, liars| {
+        let needs = Needs::new(size / 3, lattice_protocol::SOUNDNESS_BITS);
+        first_level(&Config::default(), Thresholds::new(size), &needs, liars)
+    };
+    assert_eq!([0, 60, 120, 200].map(|liars| first(600, liars)), [56, 41, 33, 33]);
+    assert!((4..=32).all(|size| first(size, 0) == TRANCHES));
 }

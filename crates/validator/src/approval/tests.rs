@@ -384,8 +384,21 @@ fn owed(h: &mut Harness) -> (Share, u64, bool) {
     for collector in told(h, &mut assignments)[0].clone() {
         assignments.on_calls(&h.ctx, collector, &[0]);
     }
-    let owed = priority::owed(&h.ctx, &assignments, &Voter::default()).remove(0);
+    let owed = priority::owed(&h.ctx, &assignments, &voter(h)).remove(0);
     (owed.share, owed.rank, owed.called)
+}
+
+/// One that knows its places in the open disputes.
+pub(super) fn voter(h: &Harness) -> Voter {
+    let mut voter = Voter::default();
+    voter.jury.follow(&h.ctx, &Beacons::default());
+    voter
+}
+
+/// The highest tranche of a dispute's first round.
+pub(super) fn first_round(net: &Net) -> Level {
+    let (set, policy) = (&net.validator_set, lattice_policy::Config::default());
+    participation::first_level(&policy, set.thresholds(), set.needs(&Default::default()), 0)
 }
 
 #[test]
@@ -464,26 +477,38 @@ fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
     let mut net = DRAWN.clone();
     net.idle(2000);
     net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
-    let (tranches, policy) = (net.tranches(0), lattice_policy::Config::default());
-    let find = |net: &Net, round, (low, high): (Level, Level)| {
-        let (thresholds, block) = (net.validator_set.thresholds(), net.block(0).id);
-        let fits = |&v: &ValidatorIndex| {
-            (low + 1..=high).contains(&tranches[usize::from(v)])
-                && (participation::round(&policy, thresholds, block, v, 0) > 0) == round
-        };
+    let (tranches, first) = (net.tranches(0), first_round(&net));
+    let find = |net: &Net, (low, high): (Level, Level)| {
+        let fits = |&v: &ValidatorIndex| (low + 1..=high).contains(&tranches[usize::from(v)]);
         owed(&mut Harness::of(net.clone(), (2..150).find(fits).unwrap()))
     };
-    let (low, high, secret) = ((0, bounds(0).0), (bounds(0).1, bounds(2000).1), (90, 100));
-    assert_eq!(find(&net, false, low).0, Share::Approval);
-    assert_eq!(find(&net, false, high).0, Share::Dispute);
-    assert_eq!(find(&net, true, high).0, Share::Approval);
-    assert!(find(&net, false, secret).2 && !find(&net, true, secret).2);
+    let (low, high, secret) = ((0, bounds(0).0), (bounds(0).1, first), (90, 100));
+    assert_eq!(find(&net, low).0, Share::Approval);
+    assert!(matches!(find(&net, high), (Share::Dispute, _, true)));
+    assert!(matches!(find(&net, (first, bounds(2000).1)), (Share::Approval, _, true)));
+    assert!(matches!(find(&net, secret), (Share::Dispute, _, false)));
 
-    let suspect = find(&net, true, secret);
+    let suspect = find(&net, secret);
     net.step(&[net.votes(1, &[(0, Verdict::Valid)])]);
-    assert!(suspect.1 < find(&net, false, secret).1, "a block that looks invalid goes first");
+    assert!(suspect.1 < find(&net, high).1, "a block that looks invalid goes first");
     net.idle(16_000);
-    assert!(find(&net, true, secret).2);
+    assert!(find(&net, secret).2);
+}
+
+/// With a lot of their own, a dispute's checkers came on top of the block's approvers.
+#[test]
+fn a_dispute_is_checked_in_the_order_of_the_tickets() {
+    let mut net = DRAWN.clone();
+    net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
+    let (tranches, first) = (net.tranches(0), first_round(&net));
+    let mut all = Vec::from_iter((1..150).filter(|&one| !net.block(0).has_voted(one)).map(|me| {
+        let h = Harness::of(net.clone(), me);
+        let owed = priority::owed(&h.ctx, &Assignments::default(), &voter(&h)).remove(0);
+        (tranches[usize::from(me)], owed.rank, owed.called)
+    }));
+    all.sort();
+    assert!(all.iter().all(|&(tranche, _, called)| called == (tranche <= first)));
+    assert!(all.is_sorted_by_key(|&(_, rank, _)| rank) && all[0].1 + 2000 < all[149 / 2].1);
 }
 
 #[test]
@@ -584,13 +609,12 @@ fn a_dispute_that_others_are_to_check_holds_up_none_of_its_chains_later_ones() {
     let joined = [0; 3].map(|_| net.include(&chain(0)));
     joined.into_iter().for_each(|serial| _ = net.approve(serial));
     net.step(&[net.votes(0, &[(joined[0], Verdict::Invalid)])]);
-    let (policy, thresholds) = (lattice_policy::Config::default(), net.validator_set.thresholds());
-    let is_first =
-        |me, serial| participation::round(&policy, thresholds, net.block(serial).id, me, 0) == 0;
-    let me = (1..150).find(|&me| joined.map(|serial| is_first(me, serial)) == [false, true, true]);
+    let (tranches, first) = (joined.map(|serial| net.tranches(serial)), first_round(&net));
+    let are_first = |me: u16| tranches.each_ref().map(|all| all[usize::from(me)] <= first);
+    let me = (1..150).find(|&me| are_first(me) == [false, true, true]);
     let mut h = Harness::of(net.clone(), me.unwrap());
     for &serial in &joined[1..] {
-        let owed = priority::owed(&h.ctx, &Assignments::default(), &Voter::default());
+        let owed = priority::owed(&h.ctx, &Assignments::default(), &voter(&h));
         let called = owed.iter().filter(|owed| owed.called).map(|owed| owed.pending.serial);
         assert_eq!(Vec::from_iter(called), [serial]);
         h.record(net.block(serial).id, Verdict::Valid);

@@ -1,9 +1,10 @@
-//! Validators that have just been disabled, and so leave room for fewer liars among the rest.
+//! Liars that disputes have shown up, and that leave room for fewer among the rest.
 //!
-//! Each false dispute exposes its accuser. So a flood of them makes its own later disputes cheaper.
+//! A false dispute that has ended has disabled its accuser. One that is open already shows a liar: its
+//! accuser, or else each who has voted for the block. So a flood of them makes itself cheaper.
 
 use lattice_protocol::{Signers, Thresholds, ValidatorIndex};
-use lattice_relay::State;
+use lattice_relay::{Dispute, State};
 use std::collections::BTreeMap;
 
 /// A liar can be mended while another is corrupted. So it counts for only this long in relay time, and
@@ -16,6 +17,8 @@ pub struct Exposed {
     last: Option<(u64, Signers)>,
     /// A time at which each had not been found out yet.
     since: BTreeMap<ValidatorIndex, u64>,
+    /// The others who have an open accusation, each with those who have voted for that block.
+    contradicted: BTreeMap<ValidatorIndex, Vec<ValidatorIndex>>,
 }
 
 impl Exposed {
@@ -28,6 +31,41 @@ impl Exposed {
         let new = liars.iter().filter(|&liar| known.insert(liar) && is_recent);
         self.since.extend(new.map(|liar| (liar, last_ms)));
         self.last = Some((state.time_ms(), known));
+        self.contradicted = self.contradictions(state);
+    }
+
+    fn contradictions(&self, state: &State) -> BTreeMap<ValidatorIndex, Vec<ValidatorIndex>> {
+        // A dispute that was only joined has an accuser who has said nothing of its block.
+        let counts = |dispute: &&Dispute| {
+            dispute.invalid.contains(dispute.accuser)
+                && !self.since.contains_key(&dispute.accuser)
+                && state.time_ms() < dispute.opened_ms + EXPOSED_MS
+        };
+        let open = state.disputed().filter_map(|block| block.dispute.as_ref()).filter(counts);
+        let open = BTreeMap::from_iter(open.map(|dispute| (dispute.accuser, &dispute.valid)));
+        // So nobody is counted twice.
+        let is_other = |one: &_| !self.since.contains_key(one) && !open.contains_key(one);
+        let opponents = |(&accuser, valid): (&ValidatorIndex, &&Signers)| {
+            let mut opponents = Vec::from_iter(valid.iter().filter(is_other));
+            // Each list begins elsewhere, so that a search for a free one is short.
+            let first = opponents.partition_point(|&one| one < accuser);
+            opponents.rotate_left(first);
+            (accuser, opponents)
+        };
+        open.iter().map(opponents).collect()
+    }
+
+    /// How many liars there are at least outside of `voters` and the disabled. Each is one of a pair who
+    /// contradict each other, and no two pairs share a member.
+    pub fn pairs_beside(&self, voters: &Signers) -> usize {
+        let mut taken = voters.clone();
+        let others = self.contradicted.iter().filter(|(accuser, _)| !voters.contains(**accuser));
+        others.filter(|(_, opponents)| opponents.iter().any(|&one| taken.insert(one))).count()
+    }
+
+    /// How many liars will be known beside one dispute's voters, once the others have votes too.
+    pub fn expected(&self) -> usize {
+        self.count() + self.contradicted.len().saturating_sub(1)
     }
 
     pub fn count(&self) -> usize {

@@ -13,8 +13,8 @@ pub fn proven(thresholds: Thresholds, dispute: &Dispute) -> Option<Verdict> {
     sides.into_iter().find(|(_, voters)| voters.len() > thresholds.faulty()).map(|side| side.0)
 }
 
-/// The verdict that this validator takes over without a check. With some liars exposed, fewer votes
-/// of the others hold an honest one, and whoever first follows them has only first-hand ones before it.
+/// The verdict that this validator takes over without a check. With some liars known to be elsewhere,
+/// fewer votes hold an honest one, and whoever first follows them has only first-hand ones before it.
 /// That serves only to uphold an approved block, so whoever beats it must have won the draw too.
 pub fn followed(
     config: &Config,
@@ -24,12 +24,15 @@ pub fn followed(
     block: &Pending,
 ) -> Option<Verdict> {
     let dispute = block.dispute.as_ref().filter(|_| block.is_disputed())?;
-    let most_liars = thresholds.faulty() - spared_votes(config, thresholds, exposed.count());
+    let suffice = |votes: usize, liars_beside| {
+        votes + spared_votes(config, thresholds, liars_beside) > thresholds.faulty()
+    };
+    let (valid, disabled) = (&dispute.valid, exposed.count());
     let is_upheld = block.approved
         && !state.is_on_trial(block.serial)
         && state.time_ms() < dispute.opened_ms + EXPOSED_MS
-        && dispute.valid.len() > most_liars
-        && dispute.valid.len() - exposed.among(&dispute.valid) > most_liars;
+        && suffice(valid.len(), exposed.expected() + 1)
+        && suffice(valid.len() - exposed.among(valid), disabled + exposed.pairs_beside(valid));
     proven(thresholds, dispute).or(is_upheld.then_some(Verdict::Valid))
 }
 

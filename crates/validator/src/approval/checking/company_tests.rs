@@ -2,6 +2,7 @@
 
 use super::{tests::owed_for, *};
 use crate::{
+    approval::tests::{first_round, voter},
     harness::{Block, Harness},
     wire::Message,
 };
@@ -135,17 +136,18 @@ fn others_of_the_group_are_asked_for_a_whole_bundle_in_place_of_suspect_backers(
 fn later_rounds_of_a_dispute_wait_longer_only_at_a_validator_that_is_short_of_cpu() {
     let (mut h, _) = start(false);
     let serial = h.net.include(&chain(0));
+    h.net.draw(serial);
     h.net.step(&[h.net.votes(199, &[(serial, Verdict::Invalid)])]);
-    let (thresholds, block) = (h.ctx.thresholds(), h.net.block(serial).id);
-    let round =
-        |one| lattice_policy::participation::round(&h.ctx.policy, thresholds, block, one, 0);
-    h.facts().me = (0..199).find(|&one| round(one) == 1).unwrap();
+    let (first, policy) = (first_round(&h.net), &h.ctx.policy);
+    let is_second = |&it: &_| lattice_policy::participation::round(policy, first, it) == 1;
+    let me = h.net.tranches(serial).iter().position(is_second).unwrap();
+    let mut h = Harness::of(h.net, me as u16);
     let is_called_after = |h: &mut Harness, ms| {
         h.net.idle(ms);
         h.follow();
         let now = h.ctx.now;
         h.ctx.overload.on_sign(now);
-        crate::approval::priority::owed(&h.ctx, &Default::default(), &Default::default())[0].called
+        crate::approval::priority::owed(&h.ctx, &Default::default(), &voter(h))[0].called
     };
     assert!(is_called_after(&mut h, 4000));
     h.ctx.scheduler.speed.on_slice(25, 1000);
