@@ -562,6 +562,29 @@ fn called(
     h.sent().into_iter().flat_map(|(to, _)| to).collect()
 }
 
+/// On 500 machines a flood's slowest blocks were those that nobody had accused.
+#[test]
+fn in_a_flood_of_disputes_a_collector_calls_enough_for_a_bare_quorum_without_waiting() {
+    let [calm, flood] = [7, 8].map(|accusers| {
+        let (mut h, mut collecting) = collector(candidates(0)[0]);
+        let mut all = called(&mut h, &mut collecting, &Vec::from_iter(DRAWN.everyone()));
+        h.pass(1900);
+        all.extend(called(&mut h, &mut collecting, &[]));
+        for accuser in 0..accusers {
+            let serial = h.net.include(&chain(1));
+            h.net.step(&[h.net.votes(accuser, &[(serial, Verdict::Invalid)])]);
+        }
+        h.follow();
+        h.ctx.exposed.follow(h.net.validator_set.thresholds(), &h.net.state);
+        collecting.reconcile(&mut h.ctx, &Beacons::default());
+        all.extend(called(&mut h, &mut collecting, &[]));
+        let (tranches, first) = (DRAWN.tranches(0), bounds(0).0);
+        let checks = |one: &u16| all.contains(one) || tranches[usize::from(*one)] <= first;
+        DRAWN.approvers(0, DRAWN.everyone().filter(checks).filter(|one| one % 3 != 0))
+    });
+    assert!(calm.is_none() && flood.is_some());
+}
+
 #[test]
 fn a_checker_that_has_restarted_and_shows_its_ticket_again_is_called_again() {
     let (mut h, mut collecting) = collector(candidates(0)[0]);

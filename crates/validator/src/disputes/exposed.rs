@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 /// A liar can be mended while another is corrupted. So it counts for only this long in relay time, and
 /// only in disputes that are no older.
 pub const EXPOSED_MS: u64 = 60_000;
+/// Each true accusation costs the liars two backers, so this many at once are rare.
+const FLOOD: usize = 8;
 
 #[derive(Default)]
 pub struct Exposed {
@@ -66,6 +68,11 @@ impl Exposed {
     /// How many liars will be known beside one dispute's voters, once the others have votes too.
     pub fn expected(&self) -> usize {
         self.count() + self.contradicted.len().saturating_sub(1)
+    }
+
+    /// Whether so many accusations are open that most of them must be false.
+    pub fn is_flood(&self) -> bool {
+        self.contradicted.len() >= FLOOD
     }
 
     pub fn count(&self) -> usize {
