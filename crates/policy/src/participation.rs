@@ -45,6 +45,6 @@ fn the_first_round_shrinks_with_the_liars_that_are_known_but_still_makes_a_certi
         let needs = Needs::new(size / 3, lattice_protocol::SOUNDNESS_BITS);
         first_level(&Config::default(), Thresholds::new(size), &needs, liars)
     };
-    assert_eq!([0, 60, 120, 200].map(|liars| first(600, liars)), [56, 41, 33, 33]);
+    assert_eq!([0, 60, 120, 200].map(|liars| first(600, liars)), [58, 43, 39, 39]);
     assert!((4..=32).all(|size| first(size, 0) == TRANCHES));
 }

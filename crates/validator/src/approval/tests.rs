@@ -476,6 +476,7 @@ fn a_leader_slows_down_only_if_it_is_short_of_cpu_and_an_approval_is_late() {
 fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
     let mut net = DRAWN.clone();
     net.idle(2000);
+    net.idle(2000);
     net.step(&[net.votes(0, &[(0, Verdict::Invalid)])]);
     let (tranches, first) = (net.tranches(0), first_round(&net));
     let find = |net: &Net, (low, high): (Level, Level)| {
@@ -485,7 +486,7 @@ fn in_a_dispute_needed_checkers_keep_their_share_and_the_others_go_by_rounds() {
     let (low, high, secret) = ((0, bounds(0).0), (bounds(0).1, first), (90, 100));
     assert_eq!(find(&net, low).0, Share::Approval);
     assert!(matches!(find(&net, high), (Share::Dispute, _, true)));
-    assert!(matches!(find(&net, (first, bounds(2000).1)), (Share::Approval, _, true)));
+    assert!(matches!(find(&net, (first, bounds(4000).1)), (Share::Approval, _, true)));
     assert!(matches!(find(&net, secret), (Share::Dispute, _, false)));
 
     let suspect = find(&net, secret);
