@@ -1,5 +1,6 @@
 """What `migrate join` makes of backups, of disks that are away, and of a latecomer. cases.py runs them."""
 
+import shutil
 import subprocess
 import time
 
@@ -52,43 +53,87 @@ def backups_of_version_4_wait(net: Net) -> bool:
     return quorum_waits(net)
 
 
+def restore_homes(net: Net) -> None:
+    """The network turns. Three operators then put back copies of their whole homes and disks from before that."""
+    begin(net)
+    for server in net.v[:3]:
+        stop(server)
+        shutil.copytree(server.home, net.folder / f"copy-{server.name}")
+        server.start()
+        wait_until_seated(net, [server], 1)
+    turn(net, net.v, 2)
+    for server in net.v[:3]:
+        stop(server)
+        shutil.rmtree(server.home)
+        (net.folder / f"copy-{server.name}").rename(server.home)
+
+
+def try_to_join(net: Net, server: Server, *options: object, life_s: float = 120) -> str:
+    """Gives the command's error, if any."""
+    words = "join", "--config", server.home / "config.toml", "--folder", meeting(net), *options
+    try:
+        done = migrate(net, *words, life_s=life_s)
+    except subprocess.TimeoutExpired:
+        return "it waits"
+    return done.stderr if done.returncode else ""
+
+
+def all_learn_of_the_closing(net: Net) -> bool:
+    return all("has closed" in it for it in at_once(lambda it: try_to_join(net, it, "--absent", 1), net.v[:3]))
+
+
+@case("long")
+def restored_homes_ask_the_network(net: Net) -> bool:
+    """Bug 4521. The fourth operator's service still runs, alone."""
+    restore_homes(net)
+    return all_learn_of_the_closing(net)
+
+
+@case("long")
+def restored_homes_meet_a_later_epoch(net: Net) -> bool:
+    """Bug 4521. The fourth operator has stopped, and has come to the same folder."""
+    restore_homes(net)
+    stop(net.v[3])
+    assert try_to_join(net, net.v[3], life_s=20) == "it waits"
+    return all_learn_of_the_closing(net)
+
+
 @case("long", open_bug=4521)
 def restored_homes_wait(net: Net) -> bool:
-    """Copies of whole homes from before a turn have the notebook of the founding, and no endorsement (P327)."""
-    begin(net)
-    turn(net, net.v, 2)
-    return quorum_waits(net, "notebook")
+    """Nobody who knows of the closing can be heard (P327)."""
+    restore_homes(net)
+    stop(net.v[3])
+    return all(at_once(lambda it: try_to_join(net, it, "--absent", 1), net.v[:3]))
 
 
-@case("long", open_bug=4520)
+@case("long")
 def unmounted_disks_are_not_lost(net: Net) -> bool:
-    """The three disks that have the final blocks are whole, and not mounted. No revival goes on without those."""
+    """Bug 4520. The three disks that have the final blocks are whole, and not mounted. Their operators are asked."""
     begin(net)
-    make_blocks(net)
+    blocks = make_blocks(net)
     each(stop, net.v)
     for server in net.v[1:]:
         server.data.rename(net.folder / f"unmounted-{server.name}")
         server.data.mkdir()
-
-    def goes_on(server: Server) -> bool:
-        words = "join", "--config", server.home / "config.toml", "--folder", meeting(net)
-        try:
-            return migrate(net, *words, life_s=60).returncode == 0
-        except subprocess.TimeoutExpired:
-            return False
-
-    return not any(at_once(goes_on, net.v))
+    errors = at_once(lambda it: try_to_join(net, it, life_s=30), net.v)
+    if errors[0] != "it waits" or not all("--disk-lost" in it for it in errors[1:]):
+        return False
+    for server in net.v[1:]:
+        (net.folder / f"unmounted-{server.name}").replace(server.data)
+    return bool(revive(net, 2)["tips"]["notes"] == [3, list(blocks)[-1]])
 
 
-@case("long", open_bug=4482)
+@case("long")
 def a_latecomer_leaves_the_stopped_epoch(net: Net) -> bool:
-    """Its service has found the revival before its operator runs `migrate join` (P601)."""
+    """Bug 4482. Its service has found the revival before its operator runs `migrate join` (P601)."""
     begin(net)
     each(stop, net.v)
     options, late = ("--folder", meeting(net), "--absent", 1), net.v[3]
     at_once(lambda it: join(net, it, *options), net.v[:3])
     each(Server.start, net.v)
     wait_until_seated(net, net.v, 2)
+    if 1 in answer(late, "/v1/service")["epochs"]:
+        return False
     stop(late)
     join(net, late, *options)
     late.start()

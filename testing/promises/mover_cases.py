@@ -26,9 +26,13 @@ def move_from_a_backup(net: Net, own: Server) -> str:
     return refusal(net, "move", "--config", own.home / "config.toml", "--validator", mesh, "--api", api)
 
 
-@case("long", open_bug=4560)
+def has_the_move(net: Net, epoch: int) -> bool:
+    return within(60, lambda: ":19501" in str(net.ask(net.v[0], f"/v1/change/locations?epoch={epoch}")["got"]))
+
+
+@case("long")
 def a_turn_after_new_ports_and_urls(net: Net) -> bool:
-    """Two of four take another port for the mesh, and another host for the API."""
+    """Bug 4560. Two of four take another port for the mesh, and another host for the API."""
     four_services(net)
     for number, own in enumerate(net.v[2:]):
         own.kill(), own.outlast_children()
@@ -43,21 +47,25 @@ def a_turn_after_new_ports_and_urls(net: Net) -> bool:
     return within(100, lambda: all(epoch_of(net, it) == 2 for it in net.v))
 
 
-@case("long", open_bug=4561)
+@case("long")
 def a_move_from_a_backup_reaches_the_live_epoch(net: Net) -> bool:
+    """Bug 4561."""
     four_services(net)
     move(net, own := net.v[3], to_another_host=True)
     wait_until_seated(net, [own], 1)
     accept_new_terms(net), wait_until_seated(net, net.v, 2, 200)
     assert not move_from_a_backup(net, own)
+    if not has_the_move(net, 2):
+        return False
     own.start()
-    return within(60, lambda: ":19501" in str(net.ask(net.v[0], "/v1/change/locations?epoch=2")["got"]))
+    return has_the_move(net, 1)
 
 
-@case("long", open_bug=4562)
+@case("long")
 def a_move_from_a_backup_after_a_retirement(net: Net) -> bool:
+    """Bug 4562."""
     net.n, net.retention_s = 4, 15
     found_services(net)
     accept_new_terms(net), wait_until_seated(net, net.v, 2, 200)
     until("the first epoch has retired", lambda: 1 not in net.ask(net.v[3], "/v1/service")["got"]["epochs"], 300)
-    return "is damaged" not in move_from_a_backup(net, net.v[3])
+    return not move_from_a_backup(net, net.v[3]) and has_the_move(net, 2)

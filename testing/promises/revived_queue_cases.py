@@ -18,9 +18,8 @@ def insist(net: Net, server: Server, path: str, body: bytes | None = None) -> An
     return until(path, attempt)["got"]
 
 
-@case("long", open_bug=4020)
-def stored_before_a_revival(net: Net) -> bool:
-    """A gateway on an empty disk takes up the blocks that were stored before a revival (P89)."""
+def store_a_block(net: Net) -> list[str]:
+    """Gives the ids by number. The second is stored and not included when all stop, and its gateway's disk is lost."""
     net.n = 4
     net.found()
     net.register("a", "--burst", 1, interval_ms=15_000)
@@ -29,6 +28,13 @@ def stored_before_a_revival(net: Net) -> bool:
         ids.append(insist(net, gateway, f"/v1/chains/a/blocks?parent={ids[-1]}", b"\0\0%d" % number)["id"])
     until("the second is stored", lambda: net.until_stored(gateway, ids[2]))
     each(Server.kill, net.v), gateway.wipe()
+    return ids
+
+
+@case("long")
+def stored_before_a_revival(net: Net) -> bool:
+    """A gateway on an empty disk takes up the blocks that were stored before a revival (P89, bug 4020)."""
+    ids, (gateway,) = store_a_block(net), net.gateways
     account, _ = revive(net, net.v)
     assert account["tips"]["a"][0] < 2 and all(it[1] < 2 for it in account["pending"]), account
     each(Server.start, [*net.v, gateway])
@@ -37,9 +43,9 @@ def stored_before_a_revival(net: Net) -> bool:
     return bool(until("it is final", lambda: insist(net, gateway, path).get("ruling"))["block"] == ids[number])
 
 
-@case("long", open_bug=4019)
+@case("long")
 def saved_before_a_revival(net: Net) -> bool:
-    """A block that was saved keeps its place through a revival with whole disks (P85)."""
+    """A block that was saved keeps its place through a revival with whole disks (P85, bug 4019)."""
     net.n = 4
     net.found(slow_ms=150)
     net.register("a", "--producer", net.keys["b"])
@@ -50,8 +56,19 @@ def saved_before_a_revival(net: Net) -> bool:
     each(Server.pause, net.v), each(Server.kill, [*net.v, gateway])
     revive(net, net.v)
     each(Server.start, net.v), each(Server.whole, net.v)
-    insist(net, standby, post + "final", b"\0\0a sibling")
+    assert insist(net, standby, post + "final", b"\0\0a sibling").get("stage") != "final"
     return bool(insist(net, standby, "/v1/chains/a/final/2?wait_ms=9000")["ruling"]["block"] == saved["id"])
+
+
+@case("long")
+def too_few_chunks_hold_no_place(net: Net) -> bool:
+    """Only one disk is left with a stored block's chunk. A gateway on an empty disk does not wait for that block."""
+    stored = store_a_block(net)
+    each(Server.wipe, net.v[1:])
+    revive(net, net.v, "--disk-lost")
+    each(Server.start, [*net.v, *net.gateways])
+    block = insist(net, net.gateways[0], "/v1/chains/a/blocks?wait=final", b"\0\0the next")
+    return bool(block["stage"] == "final" and block["id"] not in stored)
 
 
 def keeps_a_taker(net: Net, version: int | None) -> bool:

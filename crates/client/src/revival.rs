@@ -9,7 +9,11 @@ use crate::{
 use futures::{StreamExt, stream};
 use lattice_protocol::{Closing, Digest, Genesis, Location, Member, ValidatorSet};
 use rand::seq::SliceRandom;
-use std::{future::ready, sync::Arc};
+use std::{future::ready, sync::Arc, time::Duration};
+
+/// How many [`Client::any_descendant`] asks at once, and how long each has. Most are gone.
+const KNOCKS: usize = 256;
+const KNOCK_TIME: Duration = Duration::from_secs(3);
 
 impl Client {
     /// A client of a later epoch, if any validator shows one. Quorums have signed the links that lead
@@ -22,7 +26,38 @@ impl Client {
         asked.buffer_unordered(FORWARDERS).filter_map(ready).next().await.map(Self::new)
     }
 
-    /// The same for a revival of this epoch's successor, which had this `hash` and these `apis`.
+    /// A later epoch with all its links, if even one validator of it runs. Its addresses are not to be trusted.
+    pub async fn any_descendant(&self) -> Option<Arc<ValidatorSet>> {
+        let ask = async |api: String| {
+            let get = async |route| self.of_newest(&api, route).await;
+            let (genesis, closing) = tokio::join!(get("genesis"), get("closing"));
+            let genesis: Genesis = serde_json::from_slice(&genesis?).ok()?;
+            Some((genesis, serde_json::from_slice::<Closing>(&closing?).ok()?))
+        };
+        let check = async |api| {
+            let (genesis, closing) = tokio::time::timeout(KNOCK_TIME, ask(api)).await.ok()??;
+            let judge = self.clone();
+            let link = move || {
+                judge.linked(genesis, &closing).filter(|it| it.learn_closing(&closing).is_ok())
+            };
+            blocking(link).await
+        };
+        let mut apis = self.at_known_locations().genesis().apis();
+        apis.extend(self.former_apis());
+        let asked = stream::iter(apis).map(check).buffer_unordered(KNOCKS);
+        std::pin::pin!(asked.filter_map(ready)).next().await
+    }
+
+    /// It names no epoch, so the newest answers. `None` if that is this one.
+    async fn of_newest(&self, api: &str, route: &str) -> Option<bytes::Bytes> {
+        let url = format!("{}/v1/change/{route}", api.trim_end_matches('/'));
+        let request = self.0.http.get(url).timeout(self.0.config.request_time);
+        let response = carry(&self.0.reads, request).await.ok()?;
+        self.is_own_network(&response).err()?;
+        read(response, MOST_BYTES).await.ok()
+    }
+
+    /// A client of a revival of this epoch's successor, which had this `hash` and these `apis`.
     pub(crate) async fn revived_heir(&self, hash: Digest, apis: &[String]) -> Option<Self> {
         let (pool, mut order) = (&connections::pool_for(apis), apis.to_vec());
         order.shuffle(&mut rand::rng());
@@ -43,14 +78,7 @@ impl Client {
         api: String,
         known: Arc<ValidatorSet>,
     ) -> Option<Arc<ValidatorSet>> {
-        // It names no epoch, so the newest answers.
-        let get = async |route: &str| {
-            let url = format!("{}/v1/change/{route}", api.trim_end_matches('/'));
-            let request = self.0.http.get(url).timeout(self.0.config.request_time);
-            let response = carry(&self.0.reads, request).await.ok()?;
-            self.is_own_network(&response).err()?;
-            read(response, MOST_BYTES).await.ok()
-        };
+        let get = |route| self.of_newest(&api, route);
         let genesis = serde_json::from_slice::<Genesis>(&get("genesis").await?).ok()?;
         if genesis.follows.as_ref()?.revival.is_some() {
             let claimed = genesis.clone();

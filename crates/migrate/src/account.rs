@@ -28,7 +28,7 @@ pub struct Account {
     pub without_rules: Vec<ChainName>,
     /// Those among them whose registration is lost too. They are the registrar's.
     pub without_owner: Vec<ChainName>,
-    /// Blocks that were included but not final, which their producers must hand in again.
+    /// Blocks that were included, and have not been found valid. Their producers may hand them in again.
     pub pending: BTreeSet<Named>,
     /// Blocks with a finality proof that the successor does not keep.
     pub reverted: BTreeSet<Named>,
@@ -62,7 +62,7 @@ impl fmt::Display for Account {
             write!(f, "\nLOST: {chain} #{number} {id}, although it has a finality proof")?;
         }
         for (chain, number, id) in &self.pending {
-            write!(f, "\nnot final: {chain} #{number} {id}, which its gateway hands in again")?;
+            write!(f, "\nnot final: {chain} #{number} {id}, which has not been found valid")?;
         }
         Ok(())
     }

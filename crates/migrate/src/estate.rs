@@ -12,10 +12,10 @@ use lattice_files::{self as files, PUBLIC};
 use lattice_node::{
     api::RESTORING,
     belongs_to,
-    estate::{FOLDER, Reader, Record, Writer, chunk_key, final_key},
+    estate::{FOLDER, Reader, Record, Writer, chunk_key, final_key, held},
 };
-use lattice_protocol::{Proof, PublicKey, RulingKind, ValidatorSet};
-use lattice_relay::ProvenOffence;
+use lattice_protocol::{ChainName, Proof, PublicKey, RulingKind, SignedHeader, ValidatorSet};
+use lattice_relay::{ProvenOffence, State};
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
@@ -61,7 +61,7 @@ impl Bequest<'_> {
             files::replace(&data.join(RESTORING), b"", PUBLIC)?;
         }
         let estate = Writer::open(data)?;
-        let mut reverted = self.write_records(&estate, progress)?;
+        let mut reverted = self.write_records((data, new), &estate, progress)?;
         finish(&estate, data)?;
         for Proof { header, ruling, .. } in self.known.proven.values() {
             let kept = estate.reader.get(final_key(&header.chain, header.number))?;
@@ -81,6 +81,7 @@ impl Bequest<'_> {
 
     fn write_records(
         &self,
+        (data, new): (&Path, &ValidatorSet),
         writer: &Writer,
         progress: &Progress,
     ) -> anyhow::Result<BTreeSet<Named>> {
@@ -104,23 +105,37 @@ impl Bequest<'_> {
             }
             Ok(())
         })?;
-        self.closing
-            .iter()
+        (self.known.lapses.values().filter(|it| !self.successor.may_keep(it)))
+            .chain(&self.closing)
             .chain(self.tips())
             .try_for_each(|it| add(Record::Ruling(it.clone().into())))?;
-        own_chunks(self.old, add)?;
+        own_chunks(self.old, (data, new), add)?;
         Ok(reverted)
     }
 }
 
+/// It also lists those that are above their chains' tips in the `new` epoch.
 fn own_chunks(
     old: &DataFolder,
+    (data, new): (&Path, &ValidatorSet),
     mut add: impl FnMut(Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let mut lists = BTreeMap::<ChainName, (u64, Vec<SignedHeader>)>::new();
+    for chain in State::genesis(new)?.awaited_chains() {
+        // Damage costs only this disk's list, as if it had been lost.
+        let mut earlier = held::read(&old.path, &chain.name).unwrap_or_default();
+        earlier.retain(|it| it.body.number > chain.finalized.number);
+        lists.insert(chain.name.clone(), (chain.finalized.number, earlier));
+    }
     old.store("chunks")?.read_all(|_, record| {
-        old.chunk(&record)
-            .map_or(Ok(()), |(header, chunk)| add(Record::Chunk(header.into(), chunk)))
-    })
+        let Some((header, chunk)) = old.chunk(&record) else { return Ok(()) };
+        if let Some((_, list)) = lists.get_mut(&header.chain).filter(|it| header.number > it.0) {
+            list.extend(old.signed_headers(&record));
+        }
+        add(Record::Chunk(header.into(), chunk))
+    })?;
+    let mut lists = lists.into_iter().filter(|(_, (_, list))| !list.is_empty());
+    Ok(lists.try_for_each(|(chain, (_, list))| held::write(data, &chain, list))?)
 }
 
 fn finish(estate: &Writer, data: &Path) -> anyhow::Result<()> {
@@ -160,7 +175,7 @@ pub fn add_late(
         _ => anyhow::Ok(()),
     };
     Reader::open(&path)?.iter().try_for_each(|earlier| earlier.all()?.try_for_each(add))?;
-    own_chunks(&old, add)?;
+    own_chunks(&old, (data, new), add)?;
     finish(&estate, data)
 }
 

@@ -3,9 +3,10 @@
 use crate::{certificate::Certificate, replay};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use lattice_erasure::Chunk;
 use lattice_protocol::{
     Arrival, BlockId, BlsSignature, Certified, ChainName, Closing, Digest, Header, Proof,
-    QuickProof, RelayHeader, Signers, ValidatorIndex, ValidatorSet, encode, format,
+    QuickProof, RelayHeader, RulingKind, Signers, ValidatorIndex, ValidatorSet, encode, format,
 };
 use lattice_relay::{Offence, ProvenOffence, State};
 use std::{
@@ -20,7 +21,7 @@ pub enum Item {
     Certificate(Bytes),
     /// A relay block.
     Block(Bytes),
-    /// That of a chain's newest final block.
+    /// That of a chain's newest final block, or of a later one that has lapsed.
     Proof(Box<Proof>),
     /// With the proof of its dispute's end.
     Offence(Box<(Offence, Proof)>),
@@ -32,6 +33,8 @@ pub enum Item {
     Certified(Box<Certified>),
     /// All that the epoch before has handed over.
     Arrival(Box<Arrival>),
+    /// One validator's, of pending blocks. They stay in the folder, and are in no choice.
+    Chunks(Vec<(BlockId, Chunk)>),
 }
 
 /// An epoch's hash, and one of its validators.
@@ -89,12 +92,16 @@ pub struct Evidence {
     pub certified: BTreeMap<Digest, Certified>,
     /// It has every chain. Any other gives the same chains, and a genesis with another seal in its link.
     pub arrival: Option<Arrival>,
+    /// The rulings that have dropped a block as too slow. Their relay blocks may be lost.
+    pub lapses: BTreeMap<BlockId, Proof>,
+    /// The pending blocks that have been run, and are valid. No item shows that, so it is never hearsay.
+    pub valid: BTreeSet<BlockId>,
 }
 
 impl Evidence {
     pub fn new(old: Arc<ValidatorSet>) -> Self {
         let (snapshot, certificates, blocks, proofs, proven, offences) = Default::default();
-        let (closing, quick, certified, arrival) = Default::default();
+        let (closing, quick, certified, arrival, lapses, valid) = Default::default();
         Self {
             old,
             snapshot,
@@ -107,6 +114,8 @@ impl Evidence {
             quick,
             certified,
             arrival,
+            lapses,
+            valid,
         }
     }
 
@@ -141,6 +150,13 @@ impl Evidence {
                 let wanted = self.wanted();
                 self.blocks.extend(named.filter(|(digest, _)| wanted.contains(digest)));
             }
+            Item::Proof(proof) if proof.ruling.kind == RulingKind::Lapsed => {
+                if !self.lapses.contains_key(&proof.ruling.block)
+                    && proof.verify_ruling(&self.old).is_ok()
+                {
+                    self.lapses.insert(proof.ruling.block, *proof);
+                }
+            }
             Item::Proof(proof) => self.add_proof(*proof),
             Item::Offence(both) => {
                 let (offence, proof) = *both;
@@ -164,7 +180,7 @@ impl Evidence {
             Item::Arrival(it) if self.arrival.is_none() && self.is_whole(&it) => {
                 self.arrival = Some(*it)
             }
-            Item::Arrival(_) => {}
+            Item::Arrival(_) | Item::Chunks(_) => {}
             Item::Closing(successor, closing) => {
                 if self.closing.is_none() && closing.verify(&self.old, successor).is_ok() {
                     self.closing = Some((successor, closing));
@@ -240,7 +256,9 @@ impl Evidence {
                 items.extend(new.map(Block::item));
             }
         }
-        items.extend(self.proofs.values().map(|proof| Item::Proof(proof.clone().into())));
+        let lapses = self.lapses.values().filter(|it| self.is_unruled(&it.header));
+        let proofs = self.proofs.values().chain(lapses);
+        items.extend(proofs.map(|proof| Item::Proof(proof.clone().into())));
         let offences = self.offences.values().map(|it| (it.offence.clone(), it.proof.clone()));
         items.extend(offences.map(|both| Item::Offence(both.into())));
         items.extend(self.unruled().cloned().map(Item::from));

@@ -1,9 +1,10 @@
 //! Pooling evidence in the shared folder. Each item is posted once, by whoever first has it.
 
 use crate::evidence::{Evidence, Item};
+use lattice_erasure::Chunk;
 use lattice_node::ceremony::{Folder, Roll};
 use lattice_protocol::{
-    Digest, PublicKey, Thresholds, ValidatorIndex, ValidatorSet, decode, encode,
+    BlockId, Digest, PublicKey, Thresholds, ValidatorIndex, ValidatorSet, decode, encode,
 };
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -38,9 +39,16 @@ pub struct Exchange {
     pub seen: BTreeSet<Digest>,
     /// The evidence's, with their names.
     pub items: Vec<(Digest, Item)>,
+    /// The names of the items with chunks. Those are read again when they are needed.
+    with_chunks: BTreeSet<Digest>,
     /// The names that no file has fitted lately. Such a file may be a liar's, or still on its way.
     unfit: BTreeSet<Digest>,
     reads: u64,
+}
+
+fn item_named(folder: &Folder, name: Digest) -> io::Result<Option<Item>> {
+    let files = folder.named(&format!("{PREFIX}{name}"))?;
+    Ok(files.filter_map(|(_, bytes)| decode::<Item>(&bytes).ok()).find(|item| item.name() == name))
 }
 
 impl Exchange {
@@ -49,6 +57,7 @@ impl Exchange {
             evidence,
             seen: BTreeSet::new(),
             items: Vec::new(),
+            with_chunks: BTreeSet::new(),
             unfit: BTreeSet::new(),
             reads: 0,
         };
@@ -78,13 +87,13 @@ impl Exchange {
         let (mut asked, mut has_news) = (BTreeSet::new(), false);
         while !due.is_empty() {
             for name in due {
-                let files = folder.named(&format!("{PREFIX}{name}"))?;
-                let mut items = files.filter_map(|(_, bytes)| decode::<Item>(&bytes).ok());
-                if let Some(item) = items.find(|item| item.name() == name) {
-                    has_news |= self.seen.insert(name);
-                    _ = self.evidence.add(item);
-                } else {
-                    self.unfit.insert(name);
+                match item_named(folder, name)? {
+                    Some(Item::Chunks(_)) => self.note_chunks(name),
+                    Some(item) => {
+                        has_news |= self.seen.insert(name);
+                        _ = self.evidence.add(item);
+                    }
+                    None => _ = self.unfit.insert(name),
                 }
             }
             let wanted = self.evidence.wanted().into_iter();
@@ -96,6 +105,34 @@ impl Exchange {
             self.name_items();
         }
         Ok(there)
+    }
+
+    fn note_chunks(&mut self, name: Digest) {
+        self.seen.insert(name);
+        self.with_chunks.insert(name);
+    }
+
+    /// Gives the item's name.
+    pub fn post_chunks(&mut self, folder: &Folder, item: &Item) -> io::Result<Digest> {
+        let name = item.name();
+        // Another's copy could be deleted by its owner.
+        folder.add(&format!("{PREFIX}{name}"), &encode(item))?;
+        self.note_chunks(name);
+        Ok(name)
+    }
+
+    /// Gives `visit` every chunk that has been seen, unchecked.
+    pub fn read_chunks(
+        &self,
+        folder: &Folder,
+        mut visit: impl FnMut(BlockId, Chunk),
+    ) -> io::Result<()> {
+        for name in &self.with_chunks {
+            if let Some(Item::Chunks(chunks)) = item_named(folder, *name)? {
+                chunks.into_iter().for_each(|(id, chunk)| visit(id, chunk));
+            }
+        }
+        Ok(())
     }
 
     /// Reads what is new, and posts what the folder lacks.

@@ -8,6 +8,8 @@ use crate::{
     estate::{Bequest, add_late},
     evidence::Item,
     exchange::{Exchange, Revivers},
+    heirs::{self, Lineages},
+    judging::Judge,
     meeting::{Chosen, Meeting},
     replay::Unsettled,
     reports::{Report, Reports, Stage},
@@ -108,16 +110,23 @@ impl Home {
         let folder =
             DataFolder::open(&self.config.data, old.clone(), Some(keys.seed.identity().public()))?;
         let mut own = folder.evidence(progress)?;
+        folder.learn_closing()?;
         // A revival's chains are all in its genesis, even if it has never made a relay block.
         old.revival().map_or(Ok(()), |whole| own.add(Item::Arrival(whole.into())))?;
         self.expect_no_successor(&old, &terms)?;
         ensure!(shared.is_dir(), "there is no folder {}", shared.display());
         self.leave(&old, shared)?;
+        let mut lineages = Lineages::open(shared, &old)?;
+        heirs::ask_around(&own)?.map_or(Ok(()), |closing| own.add(closing))?;
 
         let roll = Revivers(old);
+        let own = (own, Judge::new(Box::new(|ids| folder.chunks_of(ids)), progress));
         let mut meeting = Meeting::new((&roll, &keys), (shared, &self.notebook()), terms, own)?;
         let began = Instant::now();
         let seal = loop {
+            if let Some(closing) = lineages.closing()? {
+                meeting.exchange.learn(vec![closing]);
+            }
             match meeting.step(began.elapsed()) {
                 Ok(Some(seal)) => break seal,
                 Ok(None) => progress.count(|| meeting.progress()),
@@ -200,7 +209,8 @@ impl Home {
         // Nothing rests on this word. It keeps others from binding themselves in vain, if the folder is still there.
         if let Some(shared) = files::read_text(&note).ok().filter(|it| Path::new(it).is_dir()) {
             let (number, stage) = (reports.next_number(me), Stage::Withdrawn);
-            let report = Report { number, stage, items: Vec::new(), inherited: Vec::new() };
+            let report =
+                Report { number, stage, items: Vec::new(), inherited: Vec::new(), is_empty: false };
             let letter = Letter::new(&roll, &keys.seed, me, Body::Report(encode(&report)));
             notebook.post(&letter)?;
             _ = Folder::open(Path::new(&shared), &roll).and_then(|it| it.post(&letter));

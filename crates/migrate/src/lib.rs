@@ -4,8 +4,8 @@
 //! | module | job |
 //! |---|---|
 //! | `disk`, `frozen` | Read a validator's folder, and the formats of versions 1 to 3 |
-//! | `evidence`, `replay`, `successor`, `promised`, `account` | Work out the successor from what is known |
-//! | `exchange`, `reports`, `meeting` | Agree on it through a shared folder |
+//! | `evidence`, `replay`, `successor`, `promised`, `judging`, `account` | Work out the successor from what is known |
+//! | `exchange`, `reports`, `meeting`, `heirs` | Agree on it through a shared folder, unless the epoch has closed |
 //! | `join`, `estate` | One operator's part, and what its new validator inherits |
 //! | `teams`, `export`, `last_rulings`, `gateway` | A team's proofs, archive and gateway |
 
@@ -18,7 +18,9 @@ mod exchange;
 mod export;
 mod frozen;
 mod gateway;
+mod heirs;
 mod join;
+mod judging;
 mod last_rulings;
 mod meeting;
 mod promised;
@@ -33,7 +35,7 @@ pub use account::Account;
 pub use export::{Exported, export};
 pub use gateway::{Moved, move_gateway};
 pub use join::{Home, Joined};
-pub use meeting::Terms;
+pub use meeting::{Disk, Terms};
 pub use teams::{Status, hand_in, status};
 
 use lattice_protocol::{Proof, ValidatorSet};

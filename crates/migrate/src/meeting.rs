@@ -9,6 +9,7 @@ use crate::{
     certificate::ClosingVote,
     evidence::{Evidence, Item, Offender},
     exchange::{Exchange, Revivers},
+    judging::Judge,
     replay::Closed,
     reports::{Report, Reports, Stage},
     successor::Successor,
@@ -16,10 +17,14 @@ use crate::{
 use anyhow::{Context, ensure};
 use lattice_node::ceremony::{Agreement, Body, CHUNK, ChoiceId, Findings, Folder, Letter, Timer};
 use lattice_protocol::{
-    BlsSignature, Digest, Finalization, Machines, Signers, ValidatorIndex, ValidatorKeys, decode,
-    encode,
+    BlockId, BlsSignature, Digest, Finalization, Machines, Signers, ValidatorIndex, ValidatorKeys,
+    decode, encode,
 };
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::Duration,
+};
 
 /// What the operator has decided.
 #[derive(Clone)]
@@ -31,7 +36,20 @@ pub struct Terms {
     pub change_failed: bool,
     /// Whether a note would still lie beside the key, had it endorsed such a change.
     pub has_notes: bool,
+    pub disk: Disk,
 }
+
+/// Only its operator can tell a disk that is lost from one that is not mounted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Disk {
+    Here,
+    Empty,
+    Lost,
+}
+
+const MAY_BE_UNMOUNTED: &str = "this validator's data directory is empty, and so few disks are here that \
+    final blocks could be on none of them. If yours is elsewhere or not mounted, put it back or set `data`, \
+    and run this again. If it is gone for good, run this with --disk-lost";
 
 /// The evidence of a choice, and the successor that it gives.
 pub struct Chosen {
@@ -40,9 +58,10 @@ pub struct Chosen {
 }
 
 impl Chosen {
+    /// Only the votes for a choice show that the blocks which it calls valid are so.
     pub fn read(roll: &Revivers, choice: &[u8]) -> anyhow::Result<Self> {
-        let (machines, items): (Machines, Vec<Item>) = decode(choice)?;
-        let evidence = Evidence::of(roll.0.clone(), items);
+        let (machines, items, valid): (Machines, Vec<Item>, BTreeSet<BlockId>) = decode(choice)?;
+        let evidence = Evidence { valid, ..Evidence::of(roll.0.clone(), items) };
         Ok(Self { successor: evidence.successor(machines)?, evidence })
     }
 }
@@ -56,6 +75,9 @@ pub struct Meeting<'a> {
     /// What it has said, so that it never contradicts that.
     notebook: Folder,
     pub exchange: Exchange,
+    judge: Judge<'a>,
+    /// The round, and how many items it had seen, when it last judged.
+    judged: Option<(u64, usize)>,
     reports: Reports,
     has_reported: bool,
     /// Whether anything of its own would show it that the epoch has closed.
@@ -78,7 +100,7 @@ impl<'a> Meeting<'a> {
         (roll, keys): (&'a Revivers, &'a ValidatorKeys),
         (shared, notebook): (&Path, &Path),
         terms: Terms,
-        own: Evidence,
+        (own, judge): (Evidence, Judge<'a>),
     ) -> anyhow::Result<Self> {
         let me =
             roll.0.index_of(&keys.seed.identity().public()).context("the key is not listed")?;
@@ -92,6 +114,8 @@ impl<'a> Meeting<'a> {
                 || own.snapshot.is_some()
                 || !own.certificates.is_empty(),
             exchange: Exchange::new(own),
+            judge,
+            judged: None,
             reports: Reports::default(),
             has_reported: false,
             agreement: Agreement::new(roll, me),
@@ -143,8 +167,14 @@ impl<'a> Meeting<'a> {
 
     fn report(&mut self, stage: Stage) -> anyhow::Result<()> {
         let (number, inherited) = (self.reports.next_number(self.me), self.inherited.clone());
-        let items = self.exchange.items.iter().map(|(name, _)| *name).collect();
-        self.say(Body::Report(encode(&Report { number, stage, items, inherited })))
+        // Whoever counts this report then has its chunks too.
+        if stage == Stage::Bound && self.agreement.decided().is_none() {
+            self.judge.post(&mut self.exchange, &self.shared)?;
+        }
+        let names = self.exchange.items.iter().map(|(name, _)| name);
+        let items = names.chain(&self.judge.posted).copied().collect();
+        let is_empty = self.terms.disk != Disk::Here;
+        self.say(Body::Report(encode(&Report { number, stage, items, inherited, is_empty })))
     }
 
     /// Says that it is present, and binds itself once its operator or an honest other would go on.
@@ -164,9 +194,17 @@ impl<'a> Meeting<'a> {
         }
         // While there can be no successor, its operator must be able to withdraw.
         if is_open {
+            if self.must_confirm() {
+                ensure!(!self.are_here(), MAY_BE_UNMOUNTED);
+                return Ok(());
+            }
             self.exchange.evidence.successor(self.terms.machines)?;
         }
         self.report(Stage::Bound)
+    }
+
+    fn must_confirm(&self) -> bool {
+        self.terms.disk == Disk::Empty && !self.reports.have_enough_disks(&self.exchange)
     }
 
     /// Forgets the offences that only retired keys vouch for, since those could sign anything.
@@ -202,11 +240,17 @@ impl<'a> Meeting<'a> {
         if self.agreement.decided().is_some() || !self.is_ready() {
             return Ok(found);
         }
+        let now = Some((self.agreement.round().into(), self.exchange.seen.len()));
+        if std::mem::replace(&mut self.judged, now) != now {
+            self.judge.judge(&mut self.exchange, &self.shared)?;
+            // It may have lacked the chunks that the leader had.
+            self.checked.take_if(|(_, is_sound)| !*is_sound);
+        }
         if self.agreement.must_offer() {
             // It offers nothing that it could not vote for.
             self.exchange.evidence.successor(self.terms.machines)?;
             let items = Vec::from_iter(self.exchange.items.iter().map(|(_, item)| item));
-            let choice = encode(&(self.terms.machines, items));
+            let choice = encode(&(self.terms.machines, items, &self.exchange.evidence.valid));
             found.offered = Some(ChoiceId::offer(self.roll, &self.shared, &choice)?);
         }
         if let Some(proposed) = self.agreement.to_check() {
@@ -228,6 +272,7 @@ impl<'a> Meeting<'a> {
         // Liars can have any number of arrivals, and none tells more than another.
         self.exchange.evidence.arrival.take_if(|_| evidence.arrival.is_some());
         self.exchange.learn(evidence.items());
+        self.judge.judge(&mut self.exchange, &self.shared)?;
         let is_whole =
             self.exchange.evidence.successor(self.terms.machines)?.closing == successor.closing;
         if is_whole {

@@ -8,7 +8,7 @@ use crate::{
     successor::{Final, Revived},
 };
 use lattice_protocol::{BlockId, Certified, ChainName, Header, QuickProof};
-use lattice_relay::State;
+use lattice_relay::{Pending, State};
 use std::collections::BTreeMap;
 
 impl Evidence {
@@ -54,8 +54,10 @@ impl Evidence {
         let certified = self.certified(&state);
         for block in state.pending() {
             let header = &block.header.body;
-            if (block.approved || certified.contains_key(&block.id))
-                && !block.is_refuted(&self.old)
+            if (block.approved
+                || certified.contains_key(&block.id)
+                || self.valid.contains(&block.id))
+                && self.may_become_final(block)
                 && revived.tip(&header.chain).1 == header.parent
             {
                 revived.rule(&self.old, header);
@@ -63,12 +65,18 @@ impl Evidence {
         }
     }
 
-    /// The quick proofs above their chains' newest rulings.
+    pub fn may_become_final(&self, block: &Pending) -> bool {
+        !block.is_refuted(&self.old) && !self.lapses.contains_key(&block.id)
+    }
+
+    /// Whether it is above its chain's newest finality proof.
+    pub fn is_unruled(&self, header: &Header) -> bool {
+        let ruled = self.proofs.get(&(header.chain.clone(), self.old.hash()));
+        ruled.is_none_or(|ruled| ruled.header.number < header.number)
+    }
+
     pub fn unruled(&self) -> impl Iterator<Item = &QuickProof> {
-        self.quick.values().filter(|it| {
-            let ruled = self.proofs.get(&(it.header.chain.clone(), it.genesis));
-            ruled.is_none_or(|ruled| ruled.header.number < it.header.number)
-        })
+        self.quick.values().filter(|it| self.is_unruled(&it.header))
     }
 
     fn highest_quick(&self) -> impl Iterator<Item = &Header> {

@@ -82,6 +82,9 @@ pub trait Replay {
     /// the registrar's.
     fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool;
 
+    /// Keeps a lapsed block out of the successor. There, those of earlier versions have other ids anyway.
+    fn bar(&mut self, _: &Header) {}
+
     fn heritage(&self, old: &ValidatorSet, machines: Machines) -> anyhow::Result<Heritage>;
 }
 
@@ -178,6 +181,10 @@ impl Replay for State {
 
     fn leap_to(&mut self, old: &ValidatorSet, header: &Header) -> bool {
         self.leap_to_final(old, header)
+    }
+
+    fn bar(&mut self, header: &Header) {
+        self.bar_lapsed(header);
     }
 
     fn heritage(&self, old: &ValidatorSet, _: Machines) -> anyhow::Result<Heritage> {

@@ -28,6 +28,13 @@ pub struct Report {
     pub items: Vec<Digest>,
     /// The offenders of earlier epochs that are on its own disk.
     pub inherited: Vec<Offender>,
+    /// Its disk has nothing of this epoch. The reports of version 4 end before this.
+    #[borsh(deserialize_with = "false_unless_there")]
+    pub is_empty: bool,
+}
+
+fn false_unless_there(rest: &mut impl std::io::Read) -> std::io::Result<bool> {
+    Ok(bool::deserialize_reader(rest).unwrap_or(false))
 }
 
 #[derive(Default)]
@@ -68,6 +75,13 @@ impl Reports {
     pub fn has_begun(&self, exchange: &Exchange) -> bool {
         let thresholds = exchange.evidence.old.thresholds();
         self.missing(Stage::Bound, exchange).len() < thresholds.size() - thresholds.faulty()
+    }
+
+    /// Whether every quorum of voters has one who is here with a disk.
+    pub fn have_enough_disks(&self, exchange: &Exchange) -> bool {
+        let thresholds = exchange.evidence.old.thresholds();
+        let whole = self.0.values().filter(|it| it.stage > Stage::Withdrawn && !it.is_empty);
+        whole.count() > thresholds.size() - thresholds.quorum()
     }
 
     /// The validators that the others are waiting for.

@@ -153,12 +153,19 @@ impl Evidence {
         }
     }
 
-    pub fn successor(&self, machines: Machines) -> anyhow::Result<Successor> {
-        ensure!(self.closing.is_none(), Closed);
+    /// The state with every block that the successor keeps.
+    pub fn revived(&self) -> anyhow::Result<Revived> {
         let mut revived = self.replay()?;
         self.leap(&mut revived);
         self.keep_promised(&mut revived);
-        let Revived { state, finals: rulings, leaps, mut account } = revived;
+        let lapsed = self.lapses.values().map(|it| &it.header).filter(|it| self.is_unruled(it));
+        lapsed.for_each(|header| revived.state.bar(header));
+        Ok(revived)
+    }
+
+    pub fn successor(&self, machines: Machines) -> anyhow::Result<Successor> {
+        ensure!(self.closing.is_none(), Closed);
+        let Revived { state, finals: rulings, leaps, mut account } = self.revived()?;
         let heritage = state.heritage(&self.old, machines)?;
 
         let last =
@@ -191,7 +198,9 @@ impl Evidence {
         };
         let is_open =
             |it: &&Header| heritage.tips.get(&it.chain).is_some_and(|tip| it.number > tip.0);
-        account.pending = heritage.pending.iter().filter(is_open).map(named).collect();
+        let open = heritage.pending.iter().filter(is_open);
+        account.pending =
+            open.filter(|it| !self.lapses.contains_key(&it.id())).map(named).collect();
         let unconnected = self.blocks.values().map(|it| it.header.height);
         (account.height, account.highest_known) =
             (height, unconnected.fold(height_known, u64::max));

@@ -7,9 +7,11 @@
 //! |---|---|
 //! | `records` | each record's length, its checksum, and the record |
 //! | `index` | a checksum, each key with its record's offset, and how much of `records` that covers |
+//! | `held/CHAIN` | a checksum, and the signed headers of this disk's chunks above the chain's last final block |
 //! | `bequeathed` | nothing. It tells `lattice migrate` that the old disk has been copied |
 
 mod files;
+pub mod held;
 mod index;
 #[cfg(test)]
 pub(crate) mod tests;

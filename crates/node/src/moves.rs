@@ -6,7 +6,6 @@
 
 use crate::Config;
 use lattice_client::{Client, blocking};
-use lattice_names::is_plain_move;
 use lattice_net::Links;
 use lattice_protocol::{Genesis, Location, PhaseInfo, Signed, ValidatorIndex, ValidatorSet};
 use lattice_validator::Handle;
@@ -84,7 +83,7 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
     }
 }
 
-/// Where to call those who have moved in the epoch before. A turn's genesis keeps only some moves. Services
+/// Where to call those who have moved in the epoch before. A turn's genesis lacks late moves, and some others. Services
 /// file the others again, but without those validators the epoch may have no quorum for that.
 fn inherited(judge: &Client, earlier: &[Signed<Location>]) -> Vec<(ValidatorIndex, String)> {
     let epoch = judge.validator_set();
@@ -97,10 +96,8 @@ fn inherited(judge: &Client, earlier: &[Signed<Location>]) -> Vec<(ValidatorInde
         let signed = earlier.iter().find(|it| Some(it.body.validator) == *was)?;
         let (first, to) =
             (&epoch.member(validator)?.address, Location { validator, ..signed.body.clone() });
-        let is_followed = !is_plain_move(first, &to.address)
-            && to.flaw().is_none()
-            && signed.check(&old).is_ok()
-            && !judge.lacks_consent(&to);
+        let is_followed =
+            to.flaw().is_none() && signed.check(&old).is_ok() && !judge.lacks_consent(&to);
         Some((validator, if is_followed { to.address } else { first.clone() }))
     };
     (0..).zip(&seats.was).filter_map(moved).collect()

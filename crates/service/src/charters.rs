@@ -3,13 +3,13 @@
 use crate::{
     Ceremony, Endorser, fit,
     home::Home,
-    layout::{KEY, found},
+    layout::KEY,
     steward::{Live, PAUSE},
 };
 use anyhow::Context;
 use lattice_node::{note_of_endorsing, read_genesis};
 use lattice_protocol::{Proposal, ValidatorKeys, ValidatorSet};
-use std::{convert::Infallible, fs, future::pending, io, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc};
 use tokio::{sync::watch, time::timeout};
 
 pub struct Charter {
@@ -20,15 +20,6 @@ pub struct Charter {
     pub keys: Option<ValidatorKeys>,
 }
 
-/// The key files that ceremonies have written. A backup has these, and nothing else of a ceremony.
-pub fn ceremony_keys(home: &Home) -> io::Result<Vec<PathBuf>> {
-    let folders = found(fs::read_dir(home.layout.folder.join("ceremonies")))?.into_iter().flatten();
-    let files = folders.map(|entry| Ok(entry?.path().join(KEY)));
-    files
-        .filter(|file: &io::Result<PathBuf>| !file.as_ref().is_ok_and(|it| !it.is_file()))
-        .collect()
-}
-
 /// The operator's secrets in `epoch`, if it has a seat there.
 pub fn keys_in(home: &Home, epoch: &ValidatorSet) -> anyhow::Result<Option<ValidatorKeys>> {
     let kept = home.layout.folder.join(format!("epochs/{}/{KEY}", epoch.epoch()));
@@ -36,7 +27,8 @@ pub fn keys_in(home: &Home, epoch: &ValidatorSet) -> anyhow::Result<Option<Valid
         let member = epoch.index_of(&keys.seed.identity().public()).and_then(|me| epoch.member(me));
         member.is_some_and(|it| Some(it.beacon) == keys.beacon_key())
     };
-    let files = ceremony_keys(home)?.into_iter().chain([kept, home.layout.config.keys.clone()]);
+    let files =
+        home.layout.ceremony_keys()?.into_iter().chain([kept, home.layout.config.keys.clone()]);
     if let Some(keys) = files.filter_map(|it| home.keys_in(&it).ok()).find(fits) {
         return Ok(Some(keys));
     }

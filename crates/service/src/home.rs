@@ -1,7 +1,6 @@
 //! What the service writes in its home: each epoch's validator, from its founding to its end.
 
 use crate::{
-    charters,
     layout::{CONFIG, KEY, Layout, found, number_of},
     moves, programs,
 };
@@ -74,7 +73,7 @@ impl Home {
     pub fn seeds(&self) -> anyhow::Result<Vec<Seed>> {
         let Layout { config, .. } = &self.layout;
         let later = self.layout.epochs()?.into_iter().map(|folder| folder.join(KEY));
-        let later = later.chain(charters::ceremony_keys(self)?);
+        let later = later.chain(self.layout.ceremony_keys()?);
         let (mut known, mut all) = (self.seeds.lock(), Vec::new());
         known.retain(|file, _| file.exists());
         let own = [config.keys.clone(), self.layout.next_key()];

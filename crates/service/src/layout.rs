@@ -11,7 +11,7 @@
 use anyhow::Context;
 use lattice_files::{self as files, PUBLIC};
 use lattice_node::{Config, read_genesis};
-use lattice_protocol::{Digest, ValidatorSet};
+use lattice_protocol::{Digest, Handover, ValidatorSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File, TryLockError},
@@ -65,6 +65,26 @@ impl Layout {
 
     pub fn next_key(&self) -> PathBuf {
         self.folder.join("next.key")
+    }
+
+    /// The key files that ceremonies have written. A backup has these, and nothing else of a ceremony.
+    pub(crate) fn ceremony_keys(&self) -> io::Result<Vec<PathBuf>> {
+        let folders = found(fs::read_dir(self.folder.join("ceremonies")))?.into_iter().flatten();
+        let files = folders.map(|entry| Ok(entry?.path().join(KEY)));
+        files
+            .filter(|file: &io::Result<PathBuf>| !file.as_ref().is_ok_and(|it| !it.is_file()))
+            .collect()
+    }
+
+    /// The keys that a backup has, and last that of one epoch's `config`.
+    pub fn key_files(&self, config: &Config) -> io::Result<Vec<PathBuf>> {
+        let mut all = self.ceremony_keys()?;
+        all.extend(
+            [self.next_key(), self.config.keys.clone()].into_iter().filter(|it| it.exists()),
+        );
+        all.retain(|it| *it != config.keys);
+        all.push(config.keys.clone());
+        Ok(all)
     }
 
     /// Whether a service has ever run here.
@@ -254,6 +274,12 @@ pub fn number_of(epoch: &Path) -> Option<u32> {
 
 pub fn has_ancestor(later: &ValidatorSet, earlier: &ValidatorSet) -> bool {
     later.links().iter().any(|link| link.predecessor == earlier.hash())
+}
+
+/// Whether `later` shows that `earlier` has stopped for good.
+pub fn shows_revived(later: &ValidatorSet, earlier: &ValidatorSet) -> bool {
+    let own = later.links().into_iter().find(|link| link.predecessor == earlier.hash());
+    own.and_then(|it| it.closing).is_some_and(|it| it.handover == Handover::of_revival().digest())
 }
 
 /// `None` if the file is not there.

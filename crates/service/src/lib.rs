@@ -104,8 +104,11 @@ pub fn run(folder: &Path) -> anyhow::Result<()> {
         let ports = ports::Ports::open(&home.layout.config)?;
         let (validators, standing, own_line, founding) = Default::default();
         let service = Arc::new(Service { home, validators, standing, own_line, founding });
+        let newest = service.home.layout.newest_genesis()?;
         for seat in service.home.seats()? {
-            service.start(seat);
+            if !layout::shows_revived(&newest, &seat.epoch) {
+                service.start(seat);
+            }
         }
         let config = &service.home.layout.config;
         tracing::info!(listen = %config.listen, "the service is at {}", config.url(config.api));

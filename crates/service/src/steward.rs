@@ -7,7 +7,7 @@ use crate::{
     Service,
     charters::{self, Charter},
     home::Seat,
-    layout::has_ancestor,
+    layout::{has_ancestor, shows_revived},
 };
 use anyhow::Context;
 use lattice_client::{Client, blocking};
@@ -78,7 +78,9 @@ impl Live {
     async fn enter(service: &Arc<Service>, epoch: Arc<ValidatorSet>) -> Self {
         for validator in service.validators.all() {
             let own = &validator.seat.epoch;
-            if own.hash() == epoch.hash() || has_ancestor(&epoch, own) {
+            if shows_revived(&epoch, own) {
+                service.set_aside(&validator).await;
+            } else if own.hash() == epoch.hash() || has_ancestor(&epoch, own) {
                 service.validators.note_linked(&validator);
             } else if own.epoch() <= epoch.epoch() && !validator.is_linked.load(Relaxed) {
                 service.discard(&validator).await;

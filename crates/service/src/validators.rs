@@ -212,6 +212,12 @@ impl Service {
         self.delete(validator.clone()).await;
     }
 
+    /// Stops a validator whose epoch was revived without it. Its data stays, for `lattice migrate join`.
+    pub(crate) async fn set_aside(&self, validator: &Arc<Validator>) {
+        validator.stop().await;
+        self.validators.remove(validator);
+    }
+
     async fn delete(self: &Arc<Self>, validator: Arc<Validator>) {
         let service = self.clone();
         blocking(move || {

@@ -1,7 +1,7 @@
 //! `docs/upgrading.md` has the procedures.
 
 use crate::{network, output::Output, secrets};
-use lattice_migrate::{Home, Joined, Progress, Terms};
+use lattice_migrate::{Disk, Home, Joined, Progress, Terms};
 use lattice_node::Config;
 use lattice_protocol::Machines;
 use serde_json::json;
@@ -87,6 +87,9 @@ struct Join {
     /// taken place, chains fork
     #[arg(long)]
     change_failed: bool,
+    /// Your data directory is gone for good. The command asks for this if very few disks are left
+    #[arg(long)]
+    disk_lost: bool,
     /// The new data directory [default: beside the old one, with the new epoch in its name]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -188,7 +191,13 @@ impl Join {
             blocks_per_s: self.blocks_per_s.unwrap_or(before.blocks_per_s),
         };
         let Config { data, keys: key_file, .. } = &home.config;
-        if !lattice_service::holds_epoch(data, &old) && lattice_node::lacks_data(data) {
+        let disk = match lattice_service::holds_epoch(data, &old) || !lattice_node::lacks_data(data)
+        {
+            true => Disk::Here,
+            false if self.disk_lost => Disk::Lost,
+            false => Disk::Empty,
+        };
+        if disk == Disk::Empty {
             eprintln!(
                 "LOST: {} has no data of epoch {}, so this disk counts as lost. If the data is elsewhere or \
                  not mounted, interrupt this now, put it back or set `data`, and run it again",
@@ -197,8 +206,8 @@ impl Join {
             );
         }
         let has_notes = lattice_service::has_its_notes(key_file, &old);
-        let terms =
-            Terms { absent: self.absent, machines, change_failed: self.change_failed, has_notes };
+        let Self { absent, change_failed, .. } = self;
+        let terms = Terms { absent, machines, change_failed, has_notes, disk };
         let Joined { genesis, data, account } =
             home.join((old, keys), (&self.folder, self.data), terms, progress)?;
         let told = account.as_ref().map_or(

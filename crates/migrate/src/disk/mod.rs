@@ -17,12 +17,12 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_protocol::{
-    ChainName, Closing, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling, RulingKind,
-    ValidatorSet, decode,
+    BlockId, ChainName, Closing, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling,
+    RulingKind, SignedHeader, ValidatorSet, decode,
 };
 use lattice_relay::ProvenOffence;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     path::{Path, PathBuf},
     sync::Arc,
@@ -99,6 +99,29 @@ impl DataFolder {
         } else {
             read::<Header>(record)
         }
+    }
+
+    /// The header of such a record, under each key that has signed it. Versions 1 to 3 give none.
+    pub fn signed_headers(&self, mut record: &[u8]) -> Vec<SignedHeader> {
+        let start = <(SignedHeader, Chunk, u64)>::deserialize(&mut record);
+        let Some((first, ..)) = start.ok().filter(|_| !self.old.is_old()) else {
+            return Vec::new();
+        };
+        let others = std::iter::from_fn(|| {
+            let (key, signature) = BorshDeserialize::deserialize(&mut record).ok()?;
+            Some(SignedHeader { body: first.body.clone(), key, signature })
+        });
+        others.chain([first.clone()]).collect()
+    }
+
+    pub fn chunks_of(&self, ids: &BTreeSet<BlockId>) -> anyhow::Result<Vec<(BlockId, Chunk)>> {
+        let mut found = BTreeMap::new();
+        self.store("chunks")?.scan(|file, key, place| {
+            let record = ids.contains(&BlockId(key)).then(|| place.read(file)).flatten();
+            found.extend(record.and_then(|it| self.chunk(&it)).map(|it| (BlockId(key), it.1)));
+            Ok(())
+        })?;
+        Ok(found.into_iter().collect())
     }
 
     fn proof(&self, record: &[u8]) -> Option<Proof> {
@@ -208,6 +231,7 @@ impl DataFolder {
 
     fn add_rulings(&self, evidence: &mut Evidence, progress: &Progress) -> anyhow::Result<()> {
         let (mut tips, mut outcomes, mut read) = (BTreeMap::new(), BTreeMap::new(), 0_u64);
+        let mut lapses = Vec::new();
         self.proofs(|proof| {
             read += 1;
             progress.count(|| format!("{read} proofs are read"));
@@ -218,10 +242,13 @@ impl DataFolder {
             } else if proof.ruling.kind == RulingKind::Final && tips.get(&key).is_none_or(is_higher)
             {
                 tips.insert(key, proof);
+            } else if proof.ruling.kind == RulingKind::Lapsed {
+                lapses.push(proof);
             }
             Ok(())
         })?;
-        tips.into_values().try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
+        let mut proofs = tips.into_values().chain(lapses);
+        proofs.try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
 
         let carried = self.old.opening().into_iter().flat_map(|opening| &opening.disabled);
         let carried = carried.filter_map(|it| serde_json::from_str(&it.evidence).ok());

@@ -103,7 +103,8 @@ impl Store {
 }
 
 impl Place {
-    fn read(self, file: &File) -> Option<Vec<u8>> {
+    /// `None` if it is damaged.
+    pub fn read(self, file: &File) -> Option<Vec<u8>> {
         let mut value = vec![0; self.bytes as usize];
         file.read_exact_at(&mut value, PAGE_BYTES as u64 + u64::from(self.offset)).ok()?;
         (crc32fast::hash(&value) == self.checksum).then_some(value)

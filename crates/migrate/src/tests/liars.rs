@@ -2,10 +2,11 @@
 
 use super::{Stopped, arrived, each_version};
 use crate::{
-    Terms,
+    Disk, Progress, Terms,
     certificate::{Certificate, ClosingVote, message},
     evidence::{Evidence, Item},
     exchange::Revivers,
+    judging::Judge,
     meeting::Meeting,
     reports::{Report, Stage},
 };
@@ -168,18 +169,19 @@ fn a_closing_is_no_vote_of_the_engine_and_brings_only_its_own_successors_chains(
     assert!(!new.has_revived(&Stopped::of_version(2).old));
 }
 
-struct Room {
-    stopped: Stopped,
+pub struct Room {
+    pub stopped: Stopped,
     roll: Revivers,
     /// The first round's leader.
     liar: u16,
+    progress: Progress,
 }
 
 impl Room {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let stopped = Stopped::of_version(3);
         let roll = Revivers(stopped.old.clone());
-        Self { liar: Agreement::new(&roll, 0).leader(0), roll, stopped }
+        Self { liar: Agreement::new(&roll, 0).leader(0), roll, stopped, progress: super::quiet() }
     }
 
     fn honest(&self) -> Vec<usize> {
@@ -188,10 +190,17 @@ impl Room {
 
     fn enter(&self, place: (&str, usize), absent: usize, own: Evidence) -> Meeting<'_> {
         let machines = Machines::AMPLE;
-        self.enter_on(place, Terms { absent, machines, change_failed: false, has_notes: true }, own)
+        let terms =
+            Terms { absent, machines, change_failed: false, has_notes: true, disk: Disk::Here };
+        self.enter_on(place, terms, own)
     }
 
-    fn enter_on(&self, (shared, index): (&str, usize), terms: Terms, own: Evidence) -> Meeting<'_> {
+    pub fn enter_on(
+        &self,
+        (shared, index): (&str, usize),
+        terms: Terms,
+        own: Evidence,
+    ) -> Meeting<'_> {
         let folders =
             [shared.into(), format!("notebook-{index}")].map(|it| self.stopped.root.join(it));
         folders.iter().for_each(|it| std::fs::create_dir_all(it).unwrap());
@@ -199,7 +208,7 @@ impl Room {
             (&self.roll, &self.stopped.keys[index]),
             (&folders[0], &folders[1]),
             terms,
-            own,
+            (own, Judge::new(Box::new(|_| Ok(Vec::new())), &self.progress)),
         )
         .unwrap()
     }
@@ -225,7 +234,7 @@ impl Room {
 }
 
 /// Gives the closing that each has signed, if they all end within a simulated minute.
-fn play(meetings: &mut [Meeting]) -> Option<Vec<Digest>> {
+pub fn play(meetings: &mut [Meeting]) -> Option<Vec<Digest>> {
     let all = meetings.len();
     let is_over = |second| {
         let ended =
@@ -240,9 +249,12 @@ fn play(meetings: &mut [Meeting]) -> Option<Vec<Digest>> {
 fn a_leader_cannot_leave_out_what_one_honest_validator_knows() {
     let room = Room::new();
     let (mut meetings, stale) = (room.enter_honest(1), stale(&room.stopped));
-    let choice =
-        ChoiceId::offer(&room.roll, &room.folder(), &encode(&(Machines::AMPLE, stale.items())))
-            .unwrap();
+    let choice = ChoiceId::offer(
+        &room.roll,
+        &room.folder(),
+        &encode(&(Machines::AMPLE, stale.items(), &stale.valid)),
+    )
+    .unwrap();
     let (whole, vote) = (room.stopped.successor().closing, Vote::Notarize(0, choice));
     let forged = BlsSignature::vote(&room.stopped.old, &room.stopped.keys[0], b"something else");
     for body in [Body::Proposal(0, choice), Body::Vote(vote), Body::Vote(Vote::Finalize(0, choice))]
@@ -260,7 +272,8 @@ fn nobody_goes_on_without_a_report_unless_its_operator_says_so() {
     assert!(play(&mut meetings).is_none() && meetings[0].progress().contains("--absent 1"));
     // A report counts only with all the items that it names.
     let (stage, items) = (Stage::Bound, vec![Digest::ZERO]);
-    room.lie(Body::Report(encode(&Report { number: 0, stage, items, inherited: Vec::new() })));
+    let report = Report { number: 0, stage, items, inherited: Vec::new(), is_empty: false };
+    room.lie(Body::Report(encode(&report)));
     assert!(play(&mut meetings).is_none());
     assert!(play(&mut room.enter_honest(1)).is_some());
 }
@@ -280,7 +293,13 @@ fn backups_alone_revive_no_epoch_since_it_may_have_closed() {
         let room = Room::new();
         let enter = |index| {
             let (has_notes, change_failed) = (index < notes, index < words);
-            let terms = Terms { absent: 1, machines: Machines::AMPLE, change_failed, has_notes };
+            let terms = Terms {
+                absent: 1,
+                machines: Machines::AMPLE,
+                change_failed,
+                has_notes,
+                disk: Disk::Lost,
+            };
             let own = if index < disks {
                 stale(&room.stopped)
             } else {

@@ -2,10 +2,13 @@
 //! `testing/promises/stopped_folders.py`. Two of the validators have lost their disks. The last
 //! orders and blocks came after the snapshots.
 
+mod closed;
+mod empty_disks;
 mod folders;
 mod lacks;
 mod liars;
 mod promised;
+mod saved;
 mod unsettled;
 mod version_4;
 

@@ -6,13 +6,14 @@ use crate::{
     successor::Successor,
 };
 use lattice_protocol::{
-    BlockId, BlsSignature, Certified, Header, Machines, QuickProof, QuickVote, QuickVotes, Serial,
-    ValidatorIndex, Verdict, encode,
+    BlockId, BlsSignature, Certified, Header, Machines, Proof, QuickProof, QuickVote, QuickVotes,
+    Serial, ValidatorIndex, ValidatorSet, Verdict, encode,
 };
 use lattice_relay::testing::{Net, chain};
+use std::sync::Arc;
 
 /// With three pending blocks of one chain, of which none is drawn on the relay chain.
-fn stopping() -> (Net, [Serial; 3], [Header; 3]) {
+pub fn stopping() -> (Net, [Serial; 3], [Header; 3]) {
     let mut net = Net::new(7, 2);
     let serials = [(); 3].map(|()| net.include(&chain(0)));
     let headers = serials.map(|serial| net.block(serial).header.body.clone());
@@ -30,7 +31,7 @@ fn certified(net: &Net, serial: Serial) -> Certified {
     Certified { beacon, certificate: net.certificate_of(serial, &approvers) }
 }
 
-fn lock(net: &Net, serial: Serial) -> Item {
+pub fn lock(net: &Net, serial: Serial) -> Item {
     Item::Certified(certified(net, serial).into())
 }
 
@@ -52,13 +53,17 @@ pub fn revive(net: &Net, items: Vec<Item>) -> Successor {
     successor
 }
 
-/// The blocks that the closing proves final. The last must be the tip with which the chain arrives.
-fn kept(net: &Net, items: Vec<Item>) -> Vec<BlockId> {
+pub fn sealed(net: &Net, items: Vec<Item>) -> (Arc<ValidatorSet>, Vec<Proof>) {
     let (successor, old) = (revive(net, items), &net.validator_set);
     let vote = ClosingVote::on(&successor.closing);
     let votes = net.keys.iter().map(|keys| BlsSignature::vote(old, keys, &vote.message(old)));
     let seal = vote.finalization(old, &net.everyone().collect(), BlsSignature::sum(votes).unwrap());
-    let (new, proofs) = successor.closed_by(seal).unwrap();
+    successor.closed_by(seal).unwrap()
+}
+
+/// The blocks that the closing proves final. The last must be the tip with which the chain arrives.
+pub fn kept(net: &Net, items: Vec<Item>) -> Vec<BlockId> {
+    let ((new, proofs), old) = (sealed(net, items), &net.validator_set);
     let ids = Vec::from_iter(proofs.iter().map(|proof| proof.verify(old).unwrap()));
     let tip = super::arrived(&new).chain(&chain(0)).unwrap().finalized.id;
     assert_eq!(ids.last().unwrap_or(&BlockId::ZERO), &tip);

@@ -8,7 +8,7 @@ mod standing;
 mod tests;
 
 use super::{Api, problems};
-use crate::estate::{Key, List, Record, Writer, chunk_key, final_key, ruling_key};
+use crate::estate::{Key, List, Record, Writer, chunk_key, final_key, held, ruling_key};
 use axum::{extract::State, response::Response};
 use bytes::Bytes;
 use lattice_client::{Client, blocking};
@@ -17,7 +17,8 @@ use lattice_http::{
     server::{Binary, Path, Query, send},
 };
 use lattice_protocol::{
-    BlockId, ChainName, Change, Digest, Header, Proof, RulingKind, ValidatorIndex, encode,
+    BlockId, ChainName, Change, Digest, Header, Proof, RulingKind, SignedHeader, ValidatorIndex,
+    encode,
 };
 use lattice_validator::{Handle, Missing};
 use parking_lot::Mutex;
@@ -30,6 +31,7 @@ use std::{
 };
 
 const PAUSE: Duration = Duration::from_millis(200);
+const HELD_PAGE: usize = 64;
 
 /// Tells how old the revived epoch's blocks are.
 struct Age {
@@ -112,9 +114,35 @@ impl Estate {
         &self,
         read: impl FnOnce(&crate::estate::Reader) -> std::io::Result<T> + Send + 'static,
     ) -> Result<T, Problem> {
+        self.with_own(move |own| read(&own.reader)).await
+    }
+
+    async fn with_own<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Writer) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
         let unread = || Code::Unavailable.because("the last epoch's data has not been read yet");
         let own = self.own.lock().clone().ok_or_else(unread)?;
-        blocking(move || read(&own.reader)).await.map_err(|error| Code::Unavailable.because(error))
+        blocking(move || read(&own)).await.map_err(|error| Code::Unavailable.because(error))
+    }
+
+    /// A page of the chain's stored blocks, as a running epoch lists its own.
+    pub async fn held(
+        &self,
+        chain: ChainName,
+        (after, past): (u64, Option<BlockId>),
+    ) -> Result<Vec<SignedHeader>, Problem> {
+        let start = (after, past.unwrap_or(BlockId([u8::MAX; 32])));
+        self.with_own(move |own| {
+            let place = |it: &SignedHeader| (it.body.number, it.body.id());
+            let mut all = held::read(own.data(), &chain)?;
+            all.drain(..all.partition_point(|it| place(it) <= start));
+            if let Some(last) = all.get(HELD_PAGE - 1).map(place) {
+                all.truncate(all.partition_point(|it| place(it) <= last));
+            }
+            Ok(all)
+        })
+        .await
     }
 
     /// From this disk alone, so `None` is no denial.
@@ -171,9 +199,9 @@ impl Estate {
         Ok(self.find(chunk_key(id), thorough).await?.map(|it| it.header().clone()))
     }
 
-    /// The same from this disk alone, so `None` is no denial.
-    pub async fn own_header(&self, id: BlockId) -> Option<Header> {
-        Some(self.here(chunk_key(id)).await.ok()??.header().clone())
+    /// The same from this disk alone.
+    pub async fn own_header(&self, id: BlockId) -> Result<Option<Header>, Problem> {
+        Ok(self.here(chunk_key(id)).await?.map(|it| it.header().clone()))
     }
 
     /// Whether the bundle of this ruling's block is still owed.

@@ -67,14 +67,30 @@ pub struct After {
     past: Option<BlockId>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Revived {
+    /// Answer for the epochs that this one has revived, from this validator's own chunks of them.
+    #[serde(default)]
+    revived: bool,
+}
+
 /// A page of the chain's signed headers whose chunks this validator took, by number and then by id.
-#[utoipa::path(get, path = "/v1/chains/{name}/held", params(("name" = ChainName, Path), After),
+#[utoipa::path(get, path = "/v1/chains/{name}/held", params(("name" = ChainName, Path), After, Revived),
     responses((status = 200, description = "A block comes once for each key that has signed it. The page ends with the block that brings it to 64", body = Vec<Object>)))]
 pub async fn held(
     State(api): State<Arc<Api>>,
     Path(name): Path<ChainName>,
     Query(After { after, past }): Query<After>,
+    Query(Revived { revived }): Query<Revived>,
 ) -> Result<Response, Problem> {
+    if revived {
+        let held = match api.predecessor.kept_estate() {
+            Some(estate) => estate.held(name, (after.unwrap_or(0), past)).await?,
+            None => Vec::new(),
+        };
+        return large(&api, json(&held));
+    }
     api.state()?;
     let held = api.validator.held(&name, after.unwrap_or(0), past).await;
     let not_whole = |_| Code::Unavailable.because("this validator's disk is not whole yet");
@@ -82,16 +98,25 @@ pub async fn held(
 }
 
 /// A block's header from this validator's own disk. It says nothing of how far the block has come.
-#[utoipa::path(get, path = "/v1/blocks/{id}/header", params(("id" = BlockId, Path)),
+#[utoipa::path(get, path = "/v1/blocks/{id}/header", params(("id" = BlockId, Path), Revived),
     responses((status = 200, description = "The id is its hash", body = Object)))]
 pub async fn block_header(
     State(api): State<Arc<Api>>,
     Path(id): Path<BlockId>,
+    Query(Revived { revived }): Query<Revived>,
 ) -> Result<Json<Header>, Problem> {
+    let inherited = async || match api.predecessor.kept_estate() {
+        Some(estate) => estate.own_header(id).await,
+        None => Ok(None),
+    };
+    if revived {
+        let denial = || Code::NoRecord.because("this validator has no such chunk from before");
+        return inherited().await?.map(Json).ok_or_else(denial);
+    }
     let absent = || Code::Unavailable.because("its header is not on this validator's disk");
-    let header = match (api.validator.header(id).await, api.predecessor.kept_estate()) {
-        (None, Some(estate)) => estate.own_header(id).await,
-        (own, _) => own,
+    let header = match api.validator.header(id).await {
+        None => inherited().await.ok().flatten(),
+        own => own,
     };
     header.map(Json).ok_or_else(absent)
 }

@@ -29,7 +29,7 @@ fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "a record of the last epoch is damaged")
 }
 
-fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     read.map(Some).or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(None) } else { Err(it) })
 }
 
@@ -206,6 +206,10 @@ impl Writer {
             written.indexed = length;
         }
         Ok(())
+    }
+
+    pub(crate) fn data(&self) -> &Path {
+        files::folder_of(&self.folder)
     }
 
     /// False once its records have been removed, replaced or cut short.

@@ -16,6 +16,8 @@ pub struct Page {
 /// What the lists of one epoch have shown so far. It takes a quorum of them, each to its end.
 pub struct Lists {
     epoch: Arc<ValidatorSet>,
+    /// How many epochs' signatures count, from that one back.
+    depth: usize,
     chain: ChainName,
     producers: Vec<PublicKey>,
     final_number: u64,
@@ -25,7 +27,13 @@ pub struct Lists {
 impl Lists {
     pub fn new(epoch: Arc<ValidatorSet>, chain: &ChainInfo) -> Self {
         let (producers, final_number) = (chain.producers.clone(), chain.finalized.number);
-        Self { epoch, chain: chain.name.clone(), producers, final_number, signed: BTreeMap::new() }
+        let (chain, signed) = (chain.name.clone(), BTreeMap::new());
+        Self { epoch, depth: 1, chain, producers, final_number, signed }
+    }
+
+    /// For an epoch that was revived. Its successor lists its blocks, and those that it had inherited so.
+    pub fn of_revived(epoch: Arc<ValidatorSet>, chain: &ChainInfo) -> Self {
+        Self { depth: usize::MAX, ..Self::new(epoch, chain) }
     }
 
     pub fn first_page(&self) -> Page {
@@ -46,7 +54,7 @@ impl Lists {
             last = last.max(Some((number, id)));
             if self.producers.contains(&header.key) && !self.signed.contains_key(&(id, header.key))
             {
-                header.check(&self.epoch).ok()?;
+                self.epoch.ancestry().take(self.depth).find(|it| header.check(it).is_ok())?;
                 self.signed.insert((id, header.key), header);
             }
         }

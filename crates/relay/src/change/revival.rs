@@ -32,6 +32,11 @@ impl State {
         (awaited, records)
     }
 
+    /// The chains as a revival's genesis has them, before they arrive.
+    pub fn awaited_chains(&self) -> Vec<Chain> {
+        self.with_away_chains().chains().cloned().collect()
+    }
+
     /// Takes the chains that were still away from `whole`, which must have them all, as if its relay
     /// block had been made. Afterwards the state is good only for [`Self::bequest`].
     pub fn settle_by(&mut self, validator_set: &ValidatorSet, whole: &Arrival) {
@@ -51,6 +56,13 @@ impl State {
     pub fn was_certified(&self, validator_set: &ValidatorSet, certified: &Certified) -> bool {
         let before = Self { disabled: Default::default(), ..self.clone() };
         before.check_certificate(validator_set, certified).is_ok()
+    }
+
+    /// R19, for a block with the proof of a lapse whose relay block may be lost.
+    pub fn bar_lapsed(&mut self, header: &Header) {
+        if self.chain(&header.chain).is_some_and(|it| it.finalized.number < header.number) {
+            self.edit_chain(&header.chain).lapses.barred.insert((header.number, header.id()));
+        }
     }
 
     /// Makes a block with a finality proof its chain's tip, though its relay block is lost. Afterwards
