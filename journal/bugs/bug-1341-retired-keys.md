@@ -34,7 +34,9 @@ Seven such reads in `retired_validators_fork` gave the forgery. `client/src/ance
 |---|---|
 | One of the chain's last 1,024 blocks | Its id must lead to the arrival tip. Each header is read once |
 | Any other | A third and one of the present epoch must have given such a ruling within the last minute. They do so only while that epoch serves |
-| One from a follower's source | Its child must name it, however old it is |
+| One from a follower's source, or from an archive's `import` | Its child must name it, however old it is |
+
+An import took any epoch's proofs until version 5, although the manual said that its source needs no trust. `an_import_takes_an_earlier_epochs_proof_only_of_a_block_that_its_child_names` shows that. The price is that a missing header leaves an earlier epoch's blocks below it unproven. An operator who trusts that archive can serve it, and import the newer one. A backup of the gateway's own data directory is trusted as before.
 
 Following the ids without a limit would close the rest. But a day of a chain of 100 ms has 864,000 headers, and each new reader would get 503 until it had them all.
 Validators only pass old proofs on, and do not check them so, or each would read every chain's headers.

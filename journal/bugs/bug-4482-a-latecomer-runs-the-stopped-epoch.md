@@ -1,11 +1,11 @@
 # Bug 4482: a latecomer whose service started first keeps running the stopped epoch's validator
 
-**Open.** We saw no loss and no wrong answer. Latecomers are under a third, so they finalize nothing in the stopped epoch.
+**Fixed.** We saw no loss and no wrong answer. Latecomers are under a third, so they finalize nothing in the stopped epoch.
 
-An outside tester of upgrades found it, in every run. Three of four operators revived a network. The fourth's service started and found the revival, and its operator then ran `migrate join`. The service still started the stopped epoch's validator beside the new one. That writes in the old data directory, and never retires, since its epoch never closes.
+An outside tester of upgrades found it, in every run. Three of four operators revived a network. The fourth's service started and found the revival, and its operator then ran `migrate join`. The service still started the stopped epoch's validator beside the new one. That wrote in the old data directory, and never retired, since its epoch never closes.
 
-**The cause.** `join` finds the revived epoch's configuration, adds the old chunks, and returns. It writes no note of leaving for the stopped epoch, and leaves that configuration in place.
+**The cause.** The service ran every validator that had a configuration, and only a timely `join` replaces the stopped one's.
 
-We have not tried a fix. The service could start no validator of an epoch that one of its others has revived, which would also cover a latecomer who never joins. It must keep that data until `join` has read it.
+**The fix.** The service stops a validator once the newest genesis shows that its epoch was revived, and never starts it again. That also covers a latecomer who never joins. Its data stays for `join` to read, and its operator deletes that as after any revival.
 
-The case `a_latecomer_leaves_the_stopped_epoch` is expected to fail.
+**The tests** are `only_a_revival_shows_that_an_epoch_has_stopped_for_good`, and in the long tier the case `a_latecomer_leaves_the_stopped_epoch`.

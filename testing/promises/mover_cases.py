@@ -30,7 +30,7 @@ def has_the_move(net: Net, epoch: int) -> bool:
     return within(60, lambda: ":19501" in str(net.ask(net.v[0], f"/v1/change/locations?epoch={epoch}")["got"]))
 
 
-@case("long")
+@case("alone")  # It listens on every address.
 def a_turn_after_new_ports_and_urls(net: Net) -> bool:
     """Bug 4560. Two of four take another port for the mesh, and another host for the API."""
     four_services(net)

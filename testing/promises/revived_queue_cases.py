@@ -102,7 +102,7 @@ def taker_after_a_days_stop(net: Net) -> bool:
     return keeps_a_taker(net, None)
 
 
-@case("long", open_bug=4004)
+@case("long")
 def version_3_taker_after_a_days_stop(net: Net) -> bool:
     """The same in the queue of a gateway that is moved."""
     return keeps_a_taker(net, 3)

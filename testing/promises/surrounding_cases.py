@@ -43,9 +43,9 @@ async def tunnel(host: str, port: int, target: int, delays_s: list[list[float]])
     await (await asyncio.start_server(serve, host, port)).serve_forever()
 
 
-@case("long", open_bug=4052)
+@case("long")
 def restart_behind_a_slow_tunnel(net: Net) -> bool:
-    """The dead process's bytes arrive for 12 s more, and its successor does not take it for a second process."""
+    """Bug 4052. The dead process's bytes arrive for 12 s more, and its successor does not take it for a second process."""
     net.n = 4
     net.found()
     own, delays_s = net.v[0], list[list[float]]()
@@ -65,9 +65,9 @@ def restart_behind_a_slow_tunnel(net: Net) -> bool:
     return "runs in two places" not in own.last_words()
 
 
-@case("long", open_bug=4035)
+@case("long")
 def a_team_is_told_of_full_disks(net: Net) -> bool:
-    """Every disk has only its reserve left, so nothing can be saved. It needs root."""
+    """Bug 4035. Every disk has only its reserve left, so nothing can be saved. It needs root."""
     net.n = 4
     net.found()
     net.register("a")

@@ -197,3 +197,24 @@ pub(crate) async fn find_heir(
         restored => restored,
     }
 }
+
+/// Bug 4560.
+#[cfg(test)]
+#[test]
+fn a_turn_inherits_a_move_of_the_port_that_its_charter_lacks() {
+    use lattice_protocol::{Digest, Succession, turn::SealedShares};
+    let old = lattice_relay::testing::Net::new(4, 0);
+    let place = |at| (at, (format!("11.0.0.{at}:1"), format!("http://11.0.0.{at}:2")));
+    let placed = old.validator_set.at((0..4).map(place));
+    let shares =
+        SealedShares { attempt: Digest::ZERO, locks: Vec::new(), sums: Default::default() };
+    let follows = Succession {
+        shares: Some(shares),
+        ..Succession::after(&placed, (0..4).map(Some).collect())
+    };
+    let turned = Genesis { follows: Some(follows), ..placed.genesis().clone() };
+    let to = Location::new(2, 1, "11.0.0.2:3".into(), "http://elsewhere.test".into());
+    let moved = Signed::new(&old.validator_set, &old.identity(2), to);
+    let judge = Client::new(ValidatorSet::new(turned).unwrap());
+    assert_eq!(inherited(&judge, &[moved]), [(2, "11.0.0.2:3".into())]);
+}

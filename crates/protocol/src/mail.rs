@@ -109,4 +109,10 @@ impl ValidatorSet {
         });
         self.epoch() - u32::from(is_recent)..=self.epoch()
     }
+
+    /// The same for a block that a gateway of an earlier release may have queued, and that nobody can prepare
+    /// again. A revival may come at any time, and its predecessor's keys are its own, so those have not retired.
+    pub fn old_letter_epochs(&self, time_ms: u64) -> RangeInclusive<u32> {
+        self.letter_epochs(if self.revival().is_some() && self.follows_old() { 0 } else { time_ms })
+    }
 }

@@ -52,10 +52,13 @@ impl State {
         header: &Header,
     ) -> Result<(), Refusal> {
         let epoch = header.mail.as_ref().and_then(|mail| mail.epoch);
-        let is_void = |epoch: &u32| {
-            !validator_set.letter_epochs(self.time_ms).contains(epoch)
-                && self.pending_block(&header.id()).is_none()
-        };
+        let epochs =
+            || match self.chain(&header.chain).is_some_and(|it| it.may_be_old(header.number)) {
+                true => validator_set.old_letter_epochs(self.time_ms),
+                false => validator_set.letter_epochs(self.time_ms),
+            };
+        let is_void =
+            |epoch: &u32| !epochs().contains(epoch) && self.pending_block(&header.id()).is_none();
         epoch.filter(is_void).map_or(Ok(()), |epoch| Err(WrongMail::Epoch(epoch).into()))
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Any file can be made again, so nothing is synced, and whatever fails here only costs that.
 //! But wrong code would give wrong verdicts. So a file is named after the program, the processor and
-//! the module, and begins with a checksum of its name and contents.
+//! the module, and begins with a checksum of its name and contents. And it counts only if nobody but this
+//! user can have written it, who could replace the program too.
 
 mod errands;
 
@@ -12,9 +13,9 @@ use errands::Errands;
 use lattice_executor::Fault;
 use std::{
     collections::HashSet,
-    fs::{self, File, TryLockError},
-    io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{self, File, OpenOptions, TryLockError},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::PathBuf,
     sync::{Arc, OnceLock},
     thread,
@@ -120,8 +121,23 @@ impl Folder {
         self.path.join(name.to_string())
     }
 
+    /// A link could lead to another file of this user, whose bytes a stranger has chosen.
+    fn open(&self, name: blake3::Hash, options: &mut OpenOptions) -> io::Result<File> {
+        let file =
+            options.custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(self.file(name))?;
+        let about = file.metadata()?;
+        let is_own =
+            about.uid() == rustix::process::geteuid().as_raw() && about.mode() & 0o022 == 0;
+        let is_sound = is_own && about.is_file() && about.nlink() == 1;
+        is_sound.then_some(file).ok_or(io::ErrorKind::PermissionDenied.into())
+    }
+
     fn read(&self, name: blake3::Hash) -> Option<Attempt> {
-        let bytes = self.within(PATIENCE, move |this| fs::read(this.file(name))).ok()?;
+        let read = move |this: &Self| {
+            let mut bytes = Vec::new();
+            this.open(name, File::options().read(true))?.read_to_end(&mut bytes).map(|_| bytes)
+        };
+        let bytes = self.within(PATIENCE, read).ok()?;
         let (checksum, rest) = bytes.split_first_chunk::<32>()?;
         let is_whole = blake3::keyed_hash(name.as_bytes(), rest) == *checksum;
         is_whole.then(|| borsh::from_slice(rest).ok())?
@@ -131,8 +147,7 @@ impl Folder {
     fn lock(&self, name: blake3::Hash, patience: Duration) -> io::Result<File> {
         // Not the folders above it: a data directory that has gone must be missed.
         _ = fs::DirBuilder::new().mode(0o700).create(&self.path);
-        let mut options = File::options();
-        let file = options.create(true).append(true).mode(0o600).open(self.file(name))?;
+        let file = self.open(name, File::options().create(true).append(true).mode(0o600))?;
         let began = Instant::now();
         loop {
             match file.try_lock() {

@@ -14,7 +14,7 @@ So its operators found a successor, from all that anybody can prove. [The operat
 2. **It pools its *evidence*** in a shared folder, and reports that it is present. Evidence proves itself, so anybody may add to it: snapshots, relay blocks with their notarizations or finalizations, finality proofs of both kinds, offences, and the approval certificates in its [locks](../approval/argument-quick-proofs.md).
    It may still go back. Once all are present but those whom its operator has excused, or a third and one are *bound*, it binds itself: it reports that it has left for good.
 3. **The successor follows from the evidence.** The newest snapshot is replayed up to the certified relay block of the highest view that connects to it. A finality proof beyond that becomes its chain's tip.
-   If chains had not arrived yet, a handover of them all by the epoch before stands in, since that never changes. Then each pending block that has a certificate becomes final, parents first, unless a third and one have voted against it.
+   If chains had not arrived yet, a handover of them all by the epoch before stands in, since that never changes. Then each pending block that has a certificate becomes final, parents first, unless a third and one have voted against it. So does each that the validators rebuild and find valid.
 4. **The validators agree on one choice of evidence,** by the ceremony's consensus. Each waits until all are bound, but for as many as its operator has excused. It votes for a choice only if all the evidence that it has seen gives the same successor.
 5. **Each key signs that choice's closing,** and never another. The closing is one last relay header of the old epoch. Like any closing it names the successor, so verifiers follow it [as a link](argument-epochs.md).
    Its rulings call final the blocks that step 3 made final, so each of those has an ordinary proof.
@@ -44,7 +44,7 @@ So one honest signer's disk keeps the block, together with any disk that has tha
 
 **No invalid block becomes final.** Honest validators checked each notarized relay block, so a block that it makes final was backed, saved and approved, and had no open dispute. Only the epoch's own proofs move a tip, and not those of retired keys.
 A pending block is kept only with a certificate, which an invalid one has at R6's odds. Even then it is left out if the relay chain shows that an honest validator found it invalid.
-Other pending blocks must pass the whole path again in the successor.
+Other pending blocks are kept [only if a quorum has run them](saved-blocks-in-a-revival.md).
 
 **No honest validator is punished, and none contradicts itself.** A punishment needs a signature on the losing side of a dispute that a certified block has ended. Signatures cover the genesis hash, so none counts in both epochs.
 Retired keys could forge an earlier epoch's offence. So a validator keeps one only if its own disk has it, or those of a third and one.
@@ -54,8 +54,8 @@ The closing is signed for another round of the engine than any vote, and each ke
 
 - A saved block is lost unless a third and one of the validators still hold its chunks. Otherwise [the rest are rebuilt](repairing-an-estate.md).
 - If validators have gone on from backups and forked a chain, its highest proven block wins, and of two the earlier. Messages that the losing blocks sent may have been taken.
-- Nobody runs a pending block again. So if liars have won its draw, at 2⁻³⁰, a revival that cuts its dispute short makes it final.
-- If the relay block in which a certified block lapsed is lost, that block becomes final, unless a rival's proof is handed in.
+- Nobody runs a block with a certificate again. So if liars have won its draw, at 2⁻³⁰, a revival that cuts its dispute short makes it final.
+- If the relay block in which a block lapsed is lost, that block becomes final, unless the proof of that or of a rival is handed in.
 - Liars can spoil one round of the agreement for each pending block whose certificate only they have.
 - If a proof's relay blocks are lost, the blocks before it are kept, and have no proofs but those that were handed in.
 - Liars who alone have the newest snapshot can withhold the proofs of its last blocks. Those blocks are kept, but may have no proof.

@@ -65,6 +65,13 @@ pub enum Error {
     /// The payment has been honoured, and this file records that.
     #[error("this payment was accepted before; {} records that", .0.display())]
     Accepted(std::path::PathBuf),
+    /// A command was killed after it had recorded the payment, and before it had noted its output.
+    #[error(
+        "a command that was accepting this payment was cut short, and may not have printed it; if you \
+         have not honoured it, remove {} and try again",
+        .0.display()
+    )]
+    CutShort(std::path::PathBuf),
     /// A payment could not be told of.
     #[error("cannot write the output: {0}")]
     Output(std::io::Error),

@@ -3,6 +3,7 @@
 //! The head commits to balances, and not to transfers. So a receipt holds the block's whole bundle,
 //! which the header in the finality proof commits to.
 
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -38,7 +39,7 @@ pub struct Payment {
 
 impl Payment {
     /// Records in `folder` that it is honoured, so that no receipt of it passes again. Of any number of
-    /// processes only one gets to `tell` of it, and only once its record is on disk.
+    /// processes only one gets to `tell` of it, and only once its record is on disk. The record is empty once that is done.
     ///
     /// # Errors
     /// If it was accepted before. Or if it cannot be recorded or told of, and it is then not used up.
@@ -50,19 +51,24 @@ impl Payment {
     ) -> Result<(), Error> {
         let [currency, from] = [&self.currency, &self.transfer.from].map(hex::encode);
         let path = folder.join(format!("{chain}.{currency}.{from}.{}", self.transfer.nonce));
+        // Nobody judges a record whose fate is still open. Without locks that only gives `CutShort` needlessly.
+        let _turn = File::open(folder).inspect(|it| _ = it.lock());
         // A write can fail before or after its file has the name, and another's record must stay.
         let mark = hex::encode(rand::random::<[u8; 16]>());
         let told = match files::write(&path, mark.as_bytes(), Existing::Keep) {
             Err(Error::File { path, cause })
                 if cause.kind() == ErrorKind::AlreadyExists && path.is_file() =>
             {
-                return Err(Error::Accepted(path));
+                let is_told = path.metadata().is_ok_and(|it| it.len() == 0);
+                return Err(if is_told { Error::Accepted(path) } else { Error::CutShort(path) });
             }
             recorded => recorded.and_then(|()| tell().map_err(Error::Output)),
         };
         if told.is_err() && std::fs::read(&path).is_ok_and(|it| it == mark.as_bytes()) {
             std::fs::remove_file(&path).map_err(|cause| Error::Spent { path, cause })?;
             _ = lattice_files::sync(folder);
+        } else if told.is_ok() {
+            _ = File::create(&path).and_then(|emptied| emptied.sync_all());
         }
         told
     }
@@ -201,6 +207,26 @@ mod tests {
             let again = payment.accept(&chain(0), folder, || panic!("it has passed twice"));
             assert!(matches!(again, Err(Error::Accepted(_))), "{again:?}");
         }
+    }
+
+    /// The rest of bug 4226. A panic stands in for a kill.
+    #[test]
+    fn a_payment_is_called_accepted_only_if_it_was_told_of() {
+        let (folder, (receipt, _)) =
+            (tempfile::tempdir().unwrap(), receipt(&mut Net::new(4, 1), None));
+        let (folder, payment) = (folder.path(), receipt.claim().unwrap());
+        let killed = || payment.accept(&chain(0), folder, || panic!("killed"));
+        assert!(std::panic::catch_unwind(killed).is_err());
+        let Err(Error::CutShort(record)) = killed() else { panic!("it is called accepted") };
+        std::fs::remove_file(record).unwrap();
+
+        let fails_with_the_others_waiting = || {
+            assert!(File::open(folder).unwrap().try_lock().is_err());
+            Err(ErrorKind::BrokenPipe.into())
+        };
+        assert!(payment.accept(&chain(0), folder, fails_with_the_others_waiting).is_err());
+        payment.accept(&chain(0), folder, || Ok(())).unwrap();
+        assert!(matches!(killed(), Err(Error::Accepted(_))));
     }
 
     #[test]

@@ -232,3 +232,22 @@ fn a_private_mesh_with_public_apis_allows_a_move_within_the_mesh() {
     assert!(allows("10.0.1.1", "11.0.1.1"));
     assert!(!allows("127.0.0.1", "11.0.1.1") && !allows("10.0.1.1", "10.0.1.1"));
 }
+
+/// Bugs 4561 and 4562.
+#[cfg(test)]
+#[test]
+fn a_bare_seed_finds_its_seat_in_a_later_epoch_unless_that_is_on_other_ports() {
+    let (net, home) = (lattice_relay::testing::Net::new(4, 0), tempfile::tempdir().unwrap());
+    let at = |port: u16| {
+        net.validator_set.at((0..4).map(|it| (it, (format!("a{it}:{port}"), String::new()))))
+    };
+    let write = |(name, seed): (&str, &Seed)| {
+        lattice_node::keyfile::write(&home.path().join(name), seed, None).unwrap();
+        home.path().join(name)
+    };
+    let files =
+        [("next.key", &net.keys[2].seed), ("validator.key", &Seed::random(&mut rand::rng()))];
+    let mut seats = Seats { given: at(1), files: files.map(write).into(), seeds: Vec::new() };
+    assert_eq!(seats.find(&at(1)).unwrap().unwrap().0, 2);
+    assert_eq!([1, 101].map(|port| seats.lead_to(&Client::new(at(port))).unwrap()), [true, false]);
+}

@@ -30,7 +30,8 @@ impl Archive {
             return Ok(true);
         }
         let archive = Self::open(root, network, chain)?;
-        let imported = archive.import(backup, network);
+        // Its proofs were taken while their epochs served.
+        let imported = archive.import_from((backup, 1), network);
         archive.take_marks(backup, network).and(imported)
     }
 

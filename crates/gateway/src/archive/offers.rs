@@ -6,7 +6,7 @@ use crate::folder::DiskError;
 use bytes::Bytes;
 use lattice_client::describes;
 use lattice_http::history::FinalBlock;
-use lattice_protocol::{BlockId, Header, ValidatorSet};
+use lattice_protocol::{BlockId, Header, Proof, ValidatorSet};
 use std::path::PathBuf;
 
 impl Archive {
@@ -39,11 +39,13 @@ impl Archive {
         if has_bundle || self.unproven(number)?.is_none_or(|it| it.0 != header) {
             self.write_block(&path, &header, if has_bundle { &bundle } else { &[] })?;
         }
-        if let Some(proof) = proof {
-            let json = serde_json::to_vec(&proof).expect("a proof is plain data");
-            self.write(&self.final_path(number, OFFERED), &json)?;
-        }
-        Ok(Some(()))
+        proof.iter().try_for_each(|it| self.offer(it)).map(Some)
+    }
+
+    /// Keeps an earlier epoch's proof until a child names its block.
+    pub(super) fn offer(&self, proof: &Proof) -> Result<(), DiskError> {
+        let json = serde_json::to_vec(proof).expect("a proof is plain data");
+        self.write(&self.final_path(proof.header.number, OFFERED), &json)
     }
 
     fn unproven(&self, number: u64) -> Result<Option<(Header, Bytes)>, DiskError> {

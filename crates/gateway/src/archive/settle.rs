@@ -86,6 +86,36 @@ mod tests {
         assert_eq!(Vec::from_iter(archive.named.lock().keys().copied()), [parent.rules]);
     }
 
+    /// Bug 1341.
+    #[test]
+    fn an_import_takes_an_earlier_epochs_proof_only_of_a_block_that_its_child_names() {
+        let finalize = |net: &mut Net| {
+            let serial = net.include(&chain(0));
+            let ruled = net.approve(serial);
+            net.proof(&ruled, 0)
+        };
+        let mut old = Net::new(4, 1);
+        let first = finalize(&mut old);
+        let mut retired = old.clone();
+        retired.idle(1000);
+        let (genuine, forged) = (finalize(&mut old), finalize(&mut retired));
+        let mut new = old.hand_over(&old.charter(0..4, &[], old.validator_set.params().clone()));
+        let (tip, network) = (finalize(&mut new), &*new.validator_set);
+        for (second, kept) in [(&forged, [None, None]), (&genuine, [Some(&first), Some(&genuine)])]
+        {
+            let root = tempfile::tempdir().unwrap();
+            let open = |path| Archive::open(&root.path().join(path), network, &chain(0)).unwrap();
+            let (archive, source) = (open("own"), open("import"));
+            for proof in [&first, second, &tip] {
+                source.put_final(proof.header.number, false, Some(proof)).unwrap();
+            }
+            archive.import(&source.root, network).unwrap();
+            archive.settle(network, 1..3).unwrap();
+            let proofs = [1, 2].map(|number| archive.proof(network, number).unwrap());
+            assert_eq!(proofs.each_ref().map(Option::as_ref), kept);
+        }
+    }
+
     /// Bug 2820. A pipe holds the filler in a read until the import has ended.
     #[test]
     fn a_block_is_not_given_up_beside_the_import_that_proves_it() {

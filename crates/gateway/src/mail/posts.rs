@@ -61,16 +61,24 @@ impl Gateway {
         }
         let terms = self.terms().await?;
         let named = terms.choices(number).find(|it| it.hash == rules);
-        self.vet_mail(named.unwrap_or(terms.rules_at(number)).limits, &mail).await?;
+        self.vet_mail(named.unwrap_or(terms.rules_at(number)).limits, number, &mail).await?;
         self.client.confirm_room((&self.chain, number), &opened).await?;
         self.office.remember(mail.mailbox, &opened.mailbox);
         Ok(())
     }
 
     /// R20, as far as it can be told now.
-    pub(super) async fn vet_mail(&self, limits: Limits, mail: &Mail) -> Result<(), Problem> {
+    pub(super) async fn vet_mail(
+        &self,
+        limits: Limits,
+        number: u64,
+        mail: &Mail,
+    ) -> Result<(), Problem> {
         let now_ms = self.relay_time(mail.time_ms).await?;
-        let epochs = self.client.validator_set().letter_epochs(now_ms);
+        let epochs = match self.inheritance.queued().iter().any(|(it, _)| it.0 == number) {
+            true => self.client.validator_set().old_letter_epochs(now_ms),
+            false => self.client.validator_set().letter_epochs(now_ms),
+        };
         let Limits { fuel, bundle_bytes, .. } = LEAST_MAIL_LIMITS;
         if !limits.allow_mail() {
             Err(wrong(format!(

@@ -288,7 +288,7 @@ impl Gateway {
         }
         self.client.confirm_room((&self.chain, number), &made.opened).await?;
         let (mail, made) = blocking(move || (made.opened.mail(), made)).await;
-        self.vet_mail(limits, &age.applied_to(mail)).await.map(|()| made)
+        self.vet_mail(limits, number, &age.applied_to(mail)).await.map(|()| made)
     }
 
     async fn take(&self, Take(counts): Take, mailbox: &Mailbox) -> Result<Vec<Letter>, Problem> {

@@ -23,7 +23,7 @@ fn without(evidence: &Evidence, is_hidden: impl Fn(&Item) -> bool) -> Evidence {
 }
 
 /// The state of the snapshot, as if nothing had happened since.
-fn stale(stopped: &Stopped) -> Evidence {
+pub fn stale(stopped: &Stopped) -> Evidence {
     without(&stopped.evidence(), |item| !matches!(item, Item::Snapshot(_)))
 }
 

@@ -7,6 +7,7 @@ mod empty_disks;
 mod folders;
 mod lacks;
 mod liars;
+mod old_letters;
 mod promised;
 mod saved;
 mod unsettled;

@@ -1,12 +1,15 @@
 //! A network of seven stops with blocks that are included, and have no certificate.
 
 use super::{
-    liars::play,
+    Stopped,
+    liars::{play, stale},
     promised::{kept, lock, sealed, snapshot, stopping},
     quiet,
 };
 use crate::{
     Disk, Terms,
+    disk::DataFolder,
+    estate::Bequest,
     evidence::{Evidence, Item},
     exchange::Revivers,
     judging::Judge,
@@ -14,13 +17,19 @@ use crate::{
 };
 use lattice_erasure::{Code, Encoding};
 use lattice_executor::toy;
-use lattice_node::ceremony::{Agreement, Body, ChoiceId, Folder, Letter, Vote};
+use lattice_node::{
+    ceremony::{Agreement, Body, ChoiceId, Folder, Letter, Vote},
+    estate::held,
+};
 use lattice_protocol::{BlockId, Digest, Entry, Head, Header, Machines, encode};
 use lattice_relay::{
     Refusal,
     testing::{Net, chain},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 struct Scene {
     net: Net,
@@ -130,4 +139,29 @@ fn the_proof_of_a_lapse_keeps_its_block_out_although_the_relay_block_is_lost() {
 
     let state = super::arrived(&sealed(&net, items).0);
     assert_eq!(state.admit(&net.sign(headers[1].clone())), Err(Refusal::Lapsed));
+}
+
+/// Bug 4020. Without the relay blocks after the snapshot, the newest chunks are of blocks that were only stored.
+#[test]
+fn a_bequest_lists_the_stored_blocks_with_their_signatures_also_through_a_second_revival() {
+    let stopped = Stopped::of_version(4);
+    let known = stale(&stopped);
+    let successor = known.successor(Machines::AMPLE).unwrap();
+    let ((new, closing), busy) = (stopped.closed(&successor), "busy".parse().unwrap());
+    let bequeath = |from: &Path, name: &str| {
+        let (old, to) =
+            (DataFolder::open(from, stopped.old.clone(), None).unwrap(), stopped.root.join(name));
+        std::fs::create_dir(&to).unwrap();
+        let bequest =
+            Bequest { old: &old, known: &known, successor: &successor, closing: closing.clone() };
+        bequest.write(&to, &new, &quiet()).unwrap();
+        held::read(&to, &busy).unwrap()
+    };
+    let listed = bequeath(&stopped.data(0), "first");
+    let numbers = |it: &Evidence| it.successor(Machines::AMPLE).unwrap().account.tips[&busy].0;
+    let (kept, newest) = (numbers(&known), numbers(&stopped.evidence()));
+    assert!(kept < newest && listed[0].body.number == kept + 1);
+    assert!(listed.iter().any(|it| it.body.number == newest));
+    assert!(listed.iter().all(|it| it.check(&stopped.old).is_ok()));
+    assert_eq!(bequeath(&stopped.root.join("first"), "second"), listed);
 }

@@ -197,7 +197,7 @@ impl<'a> Connection<'a> {
     fn take_record(&mut self, record: &mut [u8]) -> Result<(), Violation> {
         let mut frames = self.receiving.open(record)?;
         // Anybody on the path can send bytes. Only the peer's process can seal them.
-        self.peer.seat.on_heard();
+        self.peer.seat.on_heard(frames.is_empty());
         if frames.is_empty() {
             self.count_probe()?;
             self.owes_probe |= self.index < self.shared.me;

@@ -2,7 +2,8 @@
 //!
 //! They would vote against each other. So a peer stays with the process that it has, for as long as
 //! that answers, and tells the other that its place is taken. A process that has merely restarted
-//! finds its place free: at once if its old socket was closed, and else after `ANSWER_TIME`.
+//! finds its place free: at once if its old socket was closed, and else after `ANSWER_TIME`
+//! without a record. While a dead process's records are still arriving, nobody can tell, so the caller must try again.
 
 use super::{
     Shared,
@@ -14,7 +15,7 @@ use lattice_protocol::ValidatorIndex;
 use parking_lot::Mutex;
 use std::{
     io,
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 use tokio::{
     io::AsyncWriteExt,
@@ -23,8 +24,13 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-/// The last bytes of a dead process can still be on their way, and pass for one answer.
+/// A dead process's last probe can still be on its way, and pass for one answer.
 const REFUSALS: u32 = 2;
+
+/// What has come from the connected process since another called with its key.
+const NOTHING: u8 = 0;
+const DATA: u8 = 1;
+const ANSWER: u8 = 2;
 
 /// What is known of the processes at both ends of one pair.
 #[derive(Default)]
@@ -33,7 +39,7 @@ pub struct Seat {
     boot: AtomicU64,
     owes_knock: AtomicBool,
     knocked_at: Mutex<Option<Instant>>,
-    was_heard: AtomicBool,
+    heard: AtomicU8,
     left: Notify,
     was_reported: AtomicBool,
     /// How often the peer has turned us away since it last took us.
@@ -50,8 +56,19 @@ impl Seat {
         self.was_reported.store(false, Relaxed);
     }
 
-    pub fn on_heard(&self) {
-        self.was_heard.store(true, Relaxed);
+    /// Probes and their answers are the empty records.
+    pub fn on_heard(&self, is_empty: bool) {
+        self.heard.fetch_max(if is_empty { ANSWER } else { DATA }, Relaxed);
+    }
+
+    /// Whether the connected process is alive, once it has had its time to answer. It fails if that is open.
+    fn is_alive(&self) -> io::Result<bool> {
+        match self.heard.load(Relaxed) {
+            DATA => {
+                Err(io::Error::other("the records of another process with its key still arrive"))
+            }
+            heard => Ok(heard == ANSWER),
+        }
     }
 
     pub fn on_left(&self) {
@@ -89,13 +106,13 @@ pub async fn admit(
     if !peer.is_connected() || has_dialed && seat.boot.load(Relaxed) == greeting.boot {
         return Ok(());
     }
-    seat.was_heard.store(false, Relaxed);
+    seat.heard.store(NOTHING, Relaxed);
     // The other kind of call, a reconnect request, has us probe already.
     if has_dialed {
         seat.knock().await;
         peer.waker.wake();
     }
-    if timeout(ANSWER_TIME, left).await.is_ok() || !seat.was_heard.load(Relaxed) {
+    if timeout(ANSWER_TIME, left).await.is_ok() || !seat.is_alive()? {
         return Ok(());
     }
     stream.write_all(&greeting::refusal(shared, from, &greeting.bytes)?).await?;
@@ -121,4 +138,19 @@ pub fn heed(
     }
     shared.peers[usize::from(peer)].seat.refusals.fetch_add(1, Relaxed);
     Err(io::Error::other("another process has our key"))
+}
+
+/// Bug 4052.
+#[cfg(test)]
+#[test]
+fn data_without_an_answer_neither_frees_a_place_nor_shows_a_second_process() {
+    let after = |records: &[bool]| {
+        let seat = Seat::default();
+        records.iter().for_each(|is_empty| seat.on_heard(*is_empty));
+        seat.is_alive().ok()
+    };
+    assert_eq!(
+        [&[][..], &[false; 2], &[false, true, false]].map(after),
+        [Some(false), None, Some(true)]
+    );
 }

@@ -270,7 +270,7 @@ fn begin(
         if matches!(backed, Err(Declined::WrongBundle)) {
             api.hand_ins.note_wrong_bundle(&chain);
         }
-        backed.map_err(problems::declined)
+        backed.map_err(|why| problems::unsaved(why, api.validator.status().repair.disk.is_full))
     };
     let work = work.inspect_err(move |problem| log_refusal(block, problem));
     let last_line = work.map(move |outcome| match (outcome, nonce) {

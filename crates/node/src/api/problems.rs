@@ -57,6 +57,16 @@ pub fn rejected_chain_update(state: &State, chain_update: &ChainUpdate, why: Rej
     Problem { chain_updates, ..Code::OrderRejected.because(why) }
 }
 
+/// Holders refuse chunks in silence, but disks mostly fill up together.
+pub fn unsaved(why: Declined, is_own_disk_full: bool) -> Problem {
+    let is_the_cause = is_own_disk_full && matches!(why, Declined::Limit(Limit::Life { .. }));
+    let mut problem = declined(why);
+    if is_the_cause {
+        problem.detail += "; this backer's disk is full, and those of others may be too";
+    }
+    problem
+}
+
 pub fn declined(declined: Declined) -> Problem {
     let code = match &declined {
         Declined::Refused(why) => return refusal(why),
@@ -121,4 +131,15 @@ fn a_rejection_names_the_terms_that_it_went_by_unless_it_may_rest_on_more() {
     );
     assert_eq!(said(&register, full), (Code::OrderRejected, None));
     assert_eq!(said(&register, Rejection::NameTaken), (Code::Stale, None));
+}
+
+/// Bug 4035.
+#[cfg(test)]
+#[test]
+fn a_backer_whose_disk_is_full_says_so_of_a_block_that_was_not_saved() {
+    let names_it = |why, is_full| unsaved(why, is_full).detail.contains("disk is full");
+    let late = || Declined::Limit(Limit::Life { limit_ms: 1 });
+    assert!(
+        names_it(late(), true) && !names_it(late(), false) && !names_it(Declined::NotBacker, true)
+    );
 }

@@ -37,6 +37,31 @@ fn those_who_share_it_compile_once() {
     assert_eq!(times.into_inner(), 1);
 }
 
+/// Bug 4641. Only root can give a file away, so that part needs root.
+#[test]
+fn code_that_another_user_can_have_written_is_neither_run_nor_written_over() {
+    use std::os::unix::fs::{PermissionsExt, chown, symlink};
+    type Trick = fn(&std::path::Path, &std::path::Path) -> io::Result<()>;
+    let mut tricks: Vec<Trick> = vec![
+        |file, _| fs::set_permissions(file, fs::Permissions::from_mode(0o620)),
+        |file, other| fs::hard_link(file, other),
+        |file, other| fs::rename(file, other).and_then(|()| symlink(other, file)),
+    ];
+    if rustix::process::geteuid().is_root() {
+        tricks.push(|file, _| chown(file, Some(1), None));
+    }
+    for trick in tricks {
+        let site = TempDir::new().unwrap();
+        let folder = open(&site, "one");
+        put(&folder, 0, TIME, 7).unwrap();
+        let file = folder.file(folder.name(module(0)).unwrap());
+        let planted = fs::read(&file).unwrap();
+        trick(&file, &site.path().join("other")).unwrap();
+        assert_eq!((folder.code(module(0)), put(&folder, 0, TIME, 8)), (None, Ok(vec![8])));
+        assert_eq!(fs::read(&file).unwrap(), planted);
+    }
+}
+
 #[test]
 fn code_that_is_damaged_or_anothers_is_made_again() {
     let site = TempDir::new().unwrap();

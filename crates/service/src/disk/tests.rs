@@ -1,6 +1,6 @@
 //! Homes as moves, restores and revivals leave them.
 
-use crate::{Layout, config_to_revive, has_its_notes};
+use crate::{Layout, config_to_revive, has_its_notes, layout::shows_revived};
 use lattice_node::Config;
 use lattice_protocol::{Digest, Genesis, Succession, ValidatorSet};
 use lattice_relay::testing::Net;
@@ -119,4 +119,16 @@ fn no_backup_of_a_revived_or_older_epoch_has_notes() {
         fs::create_dir(root.path().join("notebook")).unwrap();
         assert!(has_its_notes(&key, &epoch), "{name}");
     }
+}
+
+/// Bug 4482.
+#[test]
+fn only_a_revival_shows_that_an_epoch_has_stopped_for_good() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/proofs");
+    let revived = ValidatorSet::from_json(&fs::read(golden.join("revived.genesis.json")).unwrap());
+    let (revived, mut old) = (revived.unwrap(), Net::new(4, 0));
+    let new = old.close(&old.charter(0..4, &[], old.validator_set.params().clone())).validator_set;
+    new.learn_closing(&old.arrival().closing()).unwrap();
+    assert!(shows_revived(&revived, &revived.predecessor().unwrap()));
+    assert!(!shows_revived(&revived, &revived) && !shows_revived(&new, &old.validator_set));
 }

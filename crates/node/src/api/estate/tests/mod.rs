@@ -5,6 +5,7 @@ use crate::estate::{
     Summary,
     tests::{Block, change, write},
 };
+use lattice_relay::testing::chain;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::sleep;
 use world::{DAY_MS, STOPPED_MS, World};
@@ -210,4 +211,24 @@ async fn a_chunk_that_was_given_up_is_restored_once_an_old_disk_brings_another()
     world.start([3]);
     sleep(Duration::from_secs(10)).await;
     assert!((0..4).all(|at| world.has_chunk(at, &block) && world.at(at).missing() == 0));
+}
+
+/// Bug 4020.
+#[tokio::test(start_paused = true)]
+async fn stored_blocks_are_listed_by_pages_and_a_damaged_list_denies_nothing() {
+    let mut world = World::new(4);
+    let sign = |salt| world.net.sign(world.net.header(&chain(0), salt));
+    let mut all = Vec::from_iter((0..HELD_PAGE as u64 + 5).map(sign));
+    [0, 1].iter().for_each(|at| held::write(&world.data(*at), &chain(0), all.clone()).unwrap());
+    let damaged = world.data(1).join("estate/held").join(chain(0).as_str());
+    std::fs::write(&damaged, &std::fs::read(&damaged).unwrap()[1..]).unwrap();
+    world.start(0..4);
+    assert!(world.gets_whole(0).await && world.gets_whole(1).await && world.gets_whole(2).await);
+
+    all.sort_by_key(|it| it.body.id());
+    let page = async |at, start| world.at(at).held(chain(0), start).await.ok();
+    assert_eq!(page(0, (0, None)).await.unwrap(), all[..HELD_PAGE]);
+    assert_eq!(page(0, (1, Some(all[HELD_PAGE - 1].body.id()))).await.unwrap(), all[HELD_PAGE..]);
+    assert_eq!([page(0, (1, None)).await, page(2, (0, None)).await], [Some(vec![]), Some(vec![])]);
+    assert_eq!(page(1, (0, None)).await, None);
 }
