@@ -16,6 +16,6 @@
 
 **The cost.** If two thirds of the disks are lost or absent, the steps of version 4's manual need that option.
 
-**What remains.** Above that count, an unmounted disk still gets only the warning. A final block is then lost if the voters among the others all lie or have old disks, as for a disk that is really lost. Its chunks do not count either.
+**What remains.** Above that count, an unmounted disk still gets only the warning. A final block is then lost if the voters among the others all lie or have old disks, as for a disk that is really lost. Its chunks come back if its operator mounts it and joins again.
 
-**The tests** are `empty_disks_count_as_lost_only_if_the_others_have_a_voter_of_every_quorum_or_operators_say_so`, and in the long tier the case `unmounted_disks_are_not_lost`.
+**The tests** are `empty_disks_count_as_lost_only_if_the_others_have_a_voter_of_every_quorum_or_operators_say_so`, and in the long tier the cases `unmounted_disks_are_not_lost` and `unmounted_disks_bring_their_chunks_later`.

@@ -6,8 +6,8 @@
 
 **The cause.** The evidence took only proofs of finality, and discarded those of lapses.
 
-**The fix.** The proof of a lapse is evidence too, from any validator's disk, or from a file that is given to `migrate prove`. Such a block and its descendants stay out, and the successor bars it. That costs nothing.
+**The fix.** The proof of a lapse is evidence too, from any validator's disk, or through `migrate prove`. A gateway keeps those of its last lapses for that. Such a block and its descendants stay out, and the successor bars it. It costs a gateway one file for each lapse, and 16 at most.
 
-**What remains.** If nobody has the relay block or the proof, the revivers cannot tell that history from one without the lapse. That takes the loss of two thirds of the disks, or liars among the rest. A gateway does not keep that proof, so a team must save it from `/v1/blocks/ID/ruling`.
+**What remains.** If nobody has the relay block or the proof, the revivers cannot tell that history from one without the lapse. That takes the loss of two thirds of the disks, or liars among the rest.
 
-**The test** is `the_proof_of_a_lapse_keeps_its_block_out_although_the_relay_block_is_lost`.
+**The tests** are `the_proof_of_a_lapse_keeps_its_block_out_although_the_relay_block_is_lost` and `the_proof_of_a_lapse_is_kept_in_the_data_directory`, and in the long tier the case `a_lapse_outlasts_its_relay_block`. None shows the rest, or a running gateway's part.

@@ -9,7 +9,7 @@ from acts import each
 from kept_mail_cases import change_validators
 from net import LATTICE, Net, Server, at_once
 from registry import case
-from revived_service_cases import BACKUP, answer, begin, keep_only, make_blocks, revive, stop, turn
+from revived_service_cases import BACKUP, answer, begin, expect_served, keep_only, make_blocks, revive, stop, turn
 from revivers import join, meeting, migrate
 from turn_cases import wait_until_seated
 
@@ -121,6 +121,24 @@ def unmounted_disks_are_not_lost(net: Net) -> bool:
     for server in net.v[1:]:
         (net.folder / f"unmounted-{server.name}").replace(server.data)
     return bool(revive(net, 2)["tips"]["notes"] == [3, list(blocks)[-1]])
+
+
+@case("long")
+def unmounted_disks_bring_their_chunks_later(net: Net) -> bool:
+    """Bug 4520. Two disks suffice for the revival, and only one has the chunks. The others' operators join again."""
+    begin(net)
+    blocks = make_blocks(net)
+    each(stop, net.v)
+    for server in net.v[2:]:
+        server.data.rename(net.folder / f"unmounted-{server.name}")
+    revive(net, 2)
+    for server in net.v[2:]:
+        stop(server)
+        (net.folder / f"unmounted-{server.name}").replace(server.data)
+        assert not try_to_join(net, server)
+        server.start()
+    expect_served(net, blocks)
+    return True
 
 
 @case("long")

@@ -8,6 +8,7 @@
 //! | `mail/` | [messages](crate::mail) |
 //! | `inherited/` | [what an earlier release has left](crate::inherited) |
 //! | `proven`, `final-proof`, `locations` | what was last seen of the first epoch |
+//! | `lapse-N` | the proofs of its last lapses there, for `lattice migrate prove` |
 //! | `epoch-N/` | the same of a later one, and its `genesis` |
 
 use lattice_protocol::{

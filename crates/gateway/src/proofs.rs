@@ -5,12 +5,13 @@
 //! asks again, and is spared that.
 
 use super::{Gateway, State, questions::Care, quick::RULING_TIME};
+use crate::folder::{DiskError, Folder};
 use futures::FutureExt;
 use lattice_client::Error;
 use lattice_http::{Code, Problem, runs::Run, wire::BlockStatus};
 use lattice_producer::{Answer, Ask, Event};
 use lattice_protocol::{ChainName, Proof, RulingKind};
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 fn not_final(number: u64) -> Problem {
@@ -24,7 +25,26 @@ fn as_due(problem: Problem) -> Problem {
     }
 }
 
+/// A revival can meet only the last few, since each stops its chain for a trial.
+const LAPSES_KEPT: u64 = 16;
+
+fn write_lapse(folder: &Folder, home: &Path, proof: &Proof) -> Result<(), DiskError> {
+    let json = serde_json::to_vec(proof).expect("a proof is plain data");
+    folder.write(&home.join(format!("lapse-{}", proof.ruling.dropped % LAPSES_KEPT)), &json)
+}
+
 impl Gateway {
+    /// Before its team hears of it. If validators lose that relay block, only this keeps a revival from
+    /// making the block final. A full disk must not hide the lapse, though.
+    pub(super) async fn keep_if_lapse(&self, proof: &Proof) {
+        if proof.ruling.kind == RulingKind::Lapsed {
+            let (home, proof) = (self.home.clone(), proof.clone());
+            if let Err(error) = self.on_disk(move |it| write_lapse(it, &home, &proof)).await {
+                tracing::warn!(%error, "cannot keep the proof of a lapse");
+            }
+        }
+    }
+
     /// The core has it before any reader does, so that no later answer contradicts it.
     pub(super) fn noted(&self, proof: Proof) -> Proof {
         if self.state.borrow().proof(proof.ruling.block).is_none() {
@@ -140,4 +160,19 @@ impl Gateway {
         };
         Err(Code::NotFinal.because(why))
     }
+}
+
+/// Bug 4640. `migrate prove` takes any sealed proof that it finds in the directory.
+#[cfg(test)]
+#[test]
+fn the_proof_of_a_lapse_is_kept_in_the_data_directory() {
+    use lattice_relay::testing::{Net, chain};
+    let (mut net, root) = (Net::new(4, 1), tempfile::tempdir().unwrap());
+    let serial = net.include(&chain(0));
+    let ruled = net.lapse(serial);
+    let proof = net.proof(&ruled, 0);
+    let folder = Folder::open(root.path(), &net.validator_set, &chain(0)).unwrap();
+    write_lapse(&folder, root.path(), &proof).unwrap();
+    let kept = crate::sealed::read(&root.path().join("lapse-1")).unwrap().unwrap();
+    assert_eq!(serde_json::from_slice::<Proof>(&kept).unwrap(), proof);
 }

@@ -62,7 +62,12 @@ impl Bequest<'_> {
         }
         let estate = Writer::open(data)?;
         let mut reverted = self.write_records((data, new), &estate, progress)?;
-        finish(&estate, data)?;
+        // A disk that was only away can still bring its chunks, by [`add_late`].
+        if self.old.has_owner {
+            finish(&estate, data)?;
+        } else {
+            estate.finish()?;
+        }
         for Proof { header, ruling, .. } in self.known.proven.values() {
             let kept = estate.reader.get(final_key(&header.chain, header.number))?;
             let is_rival =

@@ -208,11 +208,12 @@ fn a_turn_inherits_a_move_of_the_port_that_its_charter_lacks() {
     let placed = old.validator_set.at((0..4).map(place));
     let shares =
         SealedShares { attempt: Digest::ZERO, locks: Vec::new(), sums: Default::default() };
+    let nonce = shares.digest();
     let follows = Succession {
         shares: Some(shares),
         ..Succession::after(&placed, (0..4).map(Some).collect())
     };
-    let turned = Genesis { follows: Some(follows), ..placed.genesis().clone() };
+    let turned = Genesis { nonce, follows: Some(follows), ..placed.genesis().clone() };
     let to = Location::new(2, 1, "11.0.0.2:3".into(), "http://elsewhere.test".into());
     let moved = Signed::new(&old.validator_set, &old.identity(2), to);
     let judge = Client::new(ValidatorSet::new(turned).unwrap());

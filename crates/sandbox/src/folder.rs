@@ -123,8 +123,7 @@ impl Folder {
 
     /// A link could lead to another file of this user, whose bytes a stranger has chosen.
     fn open(&self, name: blake3::Hash, options: &mut OpenOptions) -> io::Result<File> {
-        let file =
-            options.custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(self.file(name))?;
+        let file = options.custom_flags(libc::O_NOFOLLOW).open(self.file(name))?;
         let about = file.metadata()?;
         let is_own =
             about.uid() == rustix::process::geteuid().as_raw() && about.mode() & 0o022 == 0;

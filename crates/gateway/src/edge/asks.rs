@@ -30,7 +30,11 @@ impl Gateway {
                 self.look(line).await
             }
             Ask::Final(number) => self.await_proof(number).await.map(Answer::Proof),
-            Ask::Ruling(id) => Ok(Answer::Proof(self.noted(client.polling().ruling(id).await?))),
+            Ask::Ruling(id) => {
+                let proof = client.polling().ruling(id).await?;
+                self.keep_if_lapse(&proof).await;
+                Ok(Answer::Proof(self.noted(proof)))
+            }
             Ask::Header(id, Some(_)) => self.parent_header(id).await.map(Answer::Header),
             Ask::Header(id, None) => Ok(Answer::Header(client.header_of(id).await?)),
             Ask::Group(epoch) if epoch == own => {
