@@ -45,7 +45,7 @@ async def tunnel(host: str, port: int, target: int, delays_s: list[list[float]])
 
 @case("long")
 def restart_behind_a_slow_tunnel(net: Net) -> bool:
-    """Bug 4052. The dead process's bytes arrive for 12 s more, and its successor does not take it for a second process."""
+    """Bug 4052. The dead process's bytes arrive for 12 s more, and nobody takes that for a second process."""
     net.n = 4
     net.found()
     own, delays_s = net.v[0], list[list[float]]()
