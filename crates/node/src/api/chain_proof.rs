@@ -47,7 +47,7 @@ pub async fn chain_proof(
 ) -> Result<Json<ChainProof>, Problem> {
     if let Some(nonce) = nonce {
         let (height, witness) = api.holding(nonce, Subject::Chain(&name), hint).await?;
-        return proof(&height, &name, Some(witness)).map(Json);
+        return api.chain_proofs.of(&height, &name, Some(witness)).map(Json);
     }
     let hint = hint && api.state()?.chain(&name).is_some();
     let height = {
@@ -63,20 +63,7 @@ pub async fn chain_proof(
         api.newest_that(api.patience(), |newest| newest.header.height >= height).await
     };
     let newest = api.limits.waits.take(1)?.hold(newest).await?.ok_or_else(problems::not_synced)?;
-    proof(&newest, &name, None).map(Json)
-}
-
-pub(super) fn proof(
-    height: &Finalized,
-    name: &ChainName,
-    reader_witness: Option<ReaderWitness>,
-) -> Result<ChainProof, Problem> {
-    Ok(ChainProof {
-        chain: registered(&height.state, name)?.info(),
-        state_witness: height.state.witness(name).ok_or_else(problems::not_synced)?,
-        reader_witness,
-        finality_certificate: height.finality_certificate.clone(),
-    })
+    api.chain_proofs.of(&newest, &name, None).map(Json)
 }
 
 /// More uncertain relay blocks than this are waited for.

@@ -5,6 +5,7 @@
 
 mod arrived;
 mod chain_proof;
+mod chain_proofs;
 mod change;
 mod courier;
 mod discharge;
@@ -95,6 +96,7 @@ struct Api {
     screening: places::Turns,
     /// The newest final relay block, once there has been one in this run.
     newest: tokio::sync::watch::Sender<Option<Arc<Finalized>>>,
+    chain_proofs: chain_proofs::ChainProofs,
     genesis: OnceLock<bytes::Bytes>,
     clients_genesis: OnceLock<bytes::Bytes>,
     /// The next epoch, soon after this one has closed.
@@ -194,6 +196,7 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
         header_checks: Default::default(),
         screening: Default::default(),
         newest: Default::default(),
+        chain_proofs: Default::default(),
         genesis: Default::default(),
         clients_genesis: Default::default(),
         heir: Default::default(),

@@ -1,6 +1,6 @@
 //! A block's stage with its proof, so that one validator's answer is enough.
 
-use super::{Api, chain_proof, problems};
+use super::{Api, problems};
 use axum::{Json, extract::State};
 use lattice_http::{
     Problem,
@@ -76,7 +76,7 @@ impl Api {
                 (newest.ok_or_else(problems::not_synced)?, None)
             }
         };
-        let chain = chain_proof::proof(&height, &header.chain, reader)?;
+        let chain = self.chain_proofs.of(&height, &header.chain, reader)?;
         let (place, witness) = match height.state.open_place(chain, header.number) {
             Some((place, open)) => (place, PlaceWitness::State(Box::new(open))),
             None => {

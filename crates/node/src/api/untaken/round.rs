@@ -5,7 +5,7 @@ use super::{
     Api, Duty, ROUNDS,
     file::{self, Kept},
 };
-use crate::api::{chain_proof, problems, reads::registered};
+use crate::api::{problems, reads::registered};
 use lattice_client::{Client, blocking, past::is_absent};
 use lattice_consensus::Finalized;
 use lattice_http::{
@@ -215,7 +215,7 @@ fn finality(api: &Api, height: &Finalized, tip: Proof) -> Finality {
     if own.is_fit(&(epoch..=epoch)) || height.state.moved_to().is_some() {
         return own;
     }
-    let proof = chain_proof::proof(height, &header.chain, None);
+    let proof = api.chain_proofs.of(height, &header.chain, None);
     proof.map_or(own, |proof| Finality::of_tip(epoch, header, proof))
 }
 
