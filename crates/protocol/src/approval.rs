@@ -5,7 +5,7 @@
 
 use crate::{
     Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, SavedCertificate,
-    Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+    Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls, sums,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -112,17 +112,16 @@ impl Approvals {
         let subject = |one: &(BlockId, &Self)| validator_set.message("approvals", one);
         let unknown =
             Vec::from_iter(all.iter().filter(|one| !validator_set.recalls(&subject(one))));
-        let mut groups = Vec::new();
+        let mut claims = Vec::new();
         for (block, Self { signers, signature, .. }) in &unknown {
             if signers.is_empty() || !signers.fits(validator_set.thresholds()) {
                 return Err(BAD);
             }
-            let signed = (message(validator_set, block), signature.point().ok_or(BAD)?);
-            groups.push((validator_set.voting_sum(signers), vec![signed]));
+            claims.push((signers, message(validator_set, block), signature.point().ok_or(BAD)?));
         }
         let saved = crate::saved::unchecked(validator_set, saved);
-        if !bls::verify_both(&crate::saved::by_signers(validator_set, &saved)?, &groups) {
-            return Err(match (groups.len(), saved.len()) {
+        if !sums::verify(validator_set, &crate::saved::claims(validator_set, &saved)?, &claims) {
+            return Err(match (claims.len(), saved.len()) {
                 (0, _) => BadSignature("saved certificate"),
                 (_, 0) => BAD,
                 _ => BadSignature("saved certificate or sum of approvals"),

@@ -143,7 +143,7 @@ impl Attested {
         let verify = || {
             signature.point().is_some_and(|signature| {
                 let key = validator_set.voting_sum(signers);
-                bls::verify(&key, &attestation.message(validator_set), &signature)
+                bls::verify(key, &attestation.message(validator_set), &signature)
             })
         };
         let holds = signers.fits(thresholds)

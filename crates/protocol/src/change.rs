@@ -126,7 +126,10 @@ impl Signal {
     pub fn is_from(&self, key: &BlsKey) -> bool {
         let message = Digest::of("beacon", &(self.successor, self.beacon.height));
         let parsed = bls::PublicKey::key_validate(&key.0).ok().zip(self.beacon.signature.point());
-        parsed.is_some_and(|(key, point)| bls::verify(&key, &bls::Hashed::of(&message), &point))
+        let message = bls::Hashed::of(&message);
+        parsed.is_some_and(|(key, point)| {
+            bls::verify(crate::pairing::Key::Once(key), &message, &point)
+        })
     }
 }
 

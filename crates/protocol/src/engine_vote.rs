@@ -60,7 +60,7 @@ impl BlsSignature {
             && !signers.is_empty()
             && self.point().is_some_and(|sum| {
                 let hashed = validator_set.hashed_under(MinSig::MESSAGE, message);
-                bls::verify(&validator_set.voting_sum(signers), &hashed, &sum)
+                bls::verify(validator_set.voting_sum(signers), &hashed, &sum)
             })
     }
 }

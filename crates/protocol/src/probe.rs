@@ -21,9 +21,10 @@ pub enum Work {
     /// Decompressing one BLS signature.
     BlsParse,
     BlsSign,
-    /// One pairing check over this many keys.
+    /// One pairing check over this many keys, and this many more whose half of the work is known.
     BlsVerify {
         keys: usize,
+        prepared: usize,
     },
     /// Multiplying this many points by weights, and adding them up.
     BlsWeigh {

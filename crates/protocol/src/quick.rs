@@ -108,7 +108,7 @@ impl QuickProof {
     fn is_signed_by(&self, validator_set: &ValidatorSet) -> bool {
         let (Self { signers, .. }, thresholds) = (self, validator_set.thresholds());
         let message = || validator_set.hashed(KIND, &self.header.id());
-        let holds = |sum| bls::verify(&validator_set.voting_sum(signers), &message(), &sum);
+        let holds = |sum| bls::verify(validator_set.voting_sum(signers), &message(), &sum);
         signers.fits(thresholds)
             && *signers == signers.iter().collect()
             && signers.len() >= thresholds.quorum()

@@ -2,7 +2,7 @@
 
 use crate::{
     BadSignature, BlockId, BlsSignature, Digest, PartialSignature, Partials, PublicKey, Sifted,
-    SignedHeader, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
+    SignedHeader, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls, sums,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -148,7 +148,9 @@ impl SavedCertificate {
         all: &[(Saving, &Self)],
     ) -> Result<(), BadSignature> {
         let unknown = unchecked(validator_set, all);
-        bls::verify_each(&by_signers(validator_set, &unknown)?).then_some(()).ok_or(BAD)?;
+        sums::verify(validator_set, &[], &claims(validator_set, &unknown)?)
+            .then_some(())
+            .ok_or(BAD)?;
         unknown.iter().for_each(|one| validator_set.remember(&subject(validator_set, one)));
         Ok(())
     }
@@ -166,22 +168,16 @@ pub(crate) fn unchecked<'a>(
     all.iter().filter(|one| !validator_set.recalls(&subject(validator_set, one))).copied().collect()
 }
 
-/// Certificates with the same signers have the same key, and so can share a pairing.
-pub(crate) fn by_signers(
+pub(crate) fn claims<'a>(
     validator_set: &ValidatorSet,
-    all: &[(Saving, &SavedCertificate)],
-) -> Result<Vec<bls::ByOneKey>, BadSignature> {
+    all: &[(Saving, &'a SavedCertificate)],
+) -> Result<Vec<sums::Claim<'a>>, BadSignature> {
     let thresholds = validator_set.thresholds();
-    let mut groups: Vec<(&Signers, Vec<_>)> = Vec::new();
-    for (saving, SavedCertificate { tick, signers, signature }) in all {
-        let signed = (message(validator_set, saving, *tick), signature.point().ok_or(BAD)?);
-        match groups.iter_mut().find(|group| group.0 == signers) {
-            Some(group) => group.1.push(signed),
-            None if signers.fits(thresholds) && signers.len() >= thresholds.two_thirds() => {
-                groups.push((signers, vec![signed]));
-            }
-            None => return Err(BAD),
+    let claim = |&(saving, SavedCertificate { tick, signers, signature }): &(_, &'a _)| {
+        if !signers.fits(thresholds) || signers.len() < thresholds.two_thirds() {
+            return Err(BAD);
         }
-    }
-    Ok(groups.into_iter().map(|(signers, all)| (validator_set.voting_sum(signers), all)).collect())
+        Ok((signers, message(validator_set, &saving, *tick), signature.point().ok_or(BAD)?))
+    };
+    all.iter().map(claim).collect()
 }

@@ -2,7 +2,11 @@
 
 use crate::{
     Digest, FORFEIT_TIERS, Genesis, GenesisError, Member, Needs, Params, PublicKey, SOUNDNESS_BITS,
-    Seat, Signers, Thresholds, ValidatorIndex, bls, lately::Lately, link::Lineage, probe::Chore,
+    Seat, Signers, Thresholds, ValidatorIndex, bls,
+    lately::Lately,
+    link::Lineage,
+    pairing::{Key, Prepared},
+    probe::Chore,
 };
 use blst::MultiPoint;
 use borsh::BorshSerialize;
@@ -13,8 +17,9 @@ use std::sync::{Arc, OnceLock};
 
 /// Signatures remembered as good.
 const REMEMBERED: usize = 4096;
-/// Messages whose points are remembered.
-const HASHED: usize = 512;
+/// Messages whose points are remembered. A block has three, and seconds pass between their two uses.
+/// This many just fill a table.
+const HASHED: usize = 3584;
 
 /// What is needed to check any signature of one network.
 pub struct ValidatorSet {
@@ -26,6 +31,7 @@ pub struct ValidatorSet {
     needs: [OnceLock<Needs>; FORFEIT_TIERS.len()],
     identities: Vec<OnceLock<Option<ed25519::PublicKey>>>,
     voting: Vec<bls::PublicKey>,
+    prepared: Arc<[Prepared]>,
     voting_sum: blst::min_sig::AggregatePublicKey,
     beacon_key: bls::PublicKey,
     // These take tens of milliseconds to parse, and not every client needs them.
@@ -70,6 +76,7 @@ impl ValidatorSet {
             soundness_bits: SOUNDNESS_BITS,
             needs: Default::default(),
             identities: vec![OnceLock::new(); voting.len()],
+            prepared: voting.iter().copied().map(Prepared::new).collect(),
             voting_sum: voting.add(),
             voting,
             beacon_key: beacon_key.map_err(|_| GenesisError::Beacon)?,
@@ -111,6 +118,7 @@ impl ValidatorSet {
             needs: self.needs.clone(),
             identities: self.identities.clone(),
             voting: self.voting.clone(),
+            prepared: self.prepared.clone(),
             engine_keys: OnceLock::new(),
             good: Lately::new(),
             good_in_letters: Lately::new(),
@@ -190,8 +198,13 @@ impl ValidatorSet {
         }
     }
 
-    pub(crate) fn beacon_key(&self) -> &bls::PublicKey {
-        &self.beacon_key
+    pub(crate) fn beacon_key(&self) -> Key<'_> {
+        Key::Once(self.beacon_key)
+    }
+
+    /// The voting keys, in order.
+    pub(crate) fn prepared_keys(&self) -> &[Prepared] {
+        &self.prepared
     }
 
     pub(crate) fn voting_key(&self, validator: ValidatorIndex) -> Option<&bls::PublicKey> {
@@ -199,11 +212,11 @@ impl ValidatorSet {
     }
 
     /// The sum of the voting keys of `signers`. If they are most validators, it subtracts the rest.
-    pub(crate) fn voting_sum(&self, signers: &Signers) -> bls::PublicKey {
+    pub(crate) fn voting_sum(&self, signers: &Signers) -> Key<'_> {
         if (1..self.voting.len() / 2).contains(&signers.len()) {
             let keys = Vec::from_iter(signers.iter().map(|index| self.voting[usize::from(index)]));
             Chore::KeySum.count(keys.len());
-            return keys.add().to_public_key();
+            return Key::Once(keys.add().to_public_key());
         }
         let absent = self.thresholds().indices().filter(|&index| !signers.contains(index));
         let absent: Vec<_> = absent.map(|index| self.voting[usize::from(index)]).collect();
@@ -212,7 +225,7 @@ impl ValidatorSet {
         if !absent.is_empty() {
             sum.sub_aggregate(&absent.add());
         }
-        sum.to_public_key()
+        Key::Once(sum.to_public_key())
     }
 
     /// What is signed for a statement of this kind on this network.
