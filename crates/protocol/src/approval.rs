@@ -4,8 +4,9 @@
 //! signers (R9).
 
 use crate::{
-    Assignment, BadSignature, BlockId, BlsSignature, PartialSignature, Partials, SavedCertificate,
-    Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls, sums,
+    Assignment, BadSignature, BlockId, BlsSignature, Digest, PartialSignature, Partials,
+    SavedCertificate, Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet,
+    bls, sums,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -92,6 +93,15 @@ impl Approvals {
         Self::check_each(validator_set, &[(*block, self)])
     }
 
+    /// Whether it has passed lately, so that checking it again is free.
+    pub fn is_known_good(&self, validator_set: &ValidatorSet, block: &BlockId) -> bool {
+        validator_set.recalls(&self.subject(validator_set, block))
+    }
+
+    fn subject(&self, validator_set: &ValidatorSet, block: &BlockId) -> Digest {
+        validator_set.message("approvals", &(block, self))
+    }
+
     /// Checks many at once, with weights: in a plain sum a leader could shift value from one to
     /// another, and neither would be evidence. Good ones are remembered.
     pub fn check_each(
@@ -109,9 +119,8 @@ impl Approvals {
         saved: &[(Saving, &SavedCertificate)],
     ) -> Result<(), BadSignature> {
         const BAD: BadSignature = BadSignature("sum of approvals");
-        let subject = |one: &(BlockId, &Self)| validator_set.message("approvals", one);
         let unknown =
-            Vec::from_iter(all.iter().filter(|one| !validator_set.recalls(&subject(one))));
+            Vec::from_iter(all.iter().filter(|one| !one.1.is_known_good(validator_set, &one.0)));
         let mut claims = Vec::new();
         for (block, Self { signers, signature, .. }) in &unknown {
             if signers.is_empty() || !signers.fits(validator_set.thresholds()) {
@@ -127,7 +136,9 @@ impl Approvals {
                 _ => BadSignature("saved certificate or sum of approvals"),
             });
         }
-        unknown.iter().for_each(|one| validator_set.remember(&subject(one)));
+        unknown
+            .iter()
+            .for_each(|one| validator_set.remember(&one.1.subject(validator_set, &one.0)));
         Ok(())
     }
 }

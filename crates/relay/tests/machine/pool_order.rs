@@ -132,6 +132,35 @@ fn a_chains_line_of_blocks_costs_a_leader_one_pairing_and_one_batch_of_backings(
 }
 
 #[test]
+fn a_leader_takes_the_certificate_that_voters_have_probably_checked_for_a_quick_vote() {
+    let mut net = Net::new(25, 1);
+    let serial = net.include(&chain(0));
+    net.draw(serial);
+    let (block, backer) = (net.block(serial).id, net.block(serial).backers[1]);
+    let others =
+        Vec::from_iter(net.everyone().filter(|one| !net.block(serial).backers.contains(one)));
+    let mut certificates = Vec::new();
+    for absent in net.everyone() {
+        let signers = net.approvers(serial, net.everyone().filter(|&one| one != absent)).unwrap();
+        let certificate = net.certificate_of(serial, &signers);
+        if !certificates.contains(&certificate) {
+            certificates.push(certificate);
+        }
+    }
+    for (known, taken) in [(None, 2), (Some(1), 1)] {
+        let fresh = ValidatorSet::new(net.validator_set.genesis().clone()).unwrap();
+        known
+            .iter()
+            .for_each(|&at: &usize| certificates[at].approvals.check(&fresh, &block).unwrap());
+        let mut pool = Pool::new(fresh);
+        for (from, one) in [others[0], others[1], backer].into_iter().zip(&certificates) {
+            pool.add(&net.state, from, Entry::Certificate(one.clone()));
+        }
+        assert_eq!(pool.build(&net.state, 0).0, [Entry::Certificate(certificates[taken].clone())]);
+    }
+}
+
+#[test]
 fn a_leader_checks_the_signatures_of_votes_as_one_batch() {
     let mut net = Net::new(25, 1);
     let serial = net.include(&chain(0));
