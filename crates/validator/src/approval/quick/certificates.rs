@@ -1,12 +1,16 @@
 //! The certificates that peers have shown for pending blocks. One is verified only once it is wanted.
 
 use super::jobs::{QuickJob, Verified};
-use crate::{approval::draw::Beacons, context::Context, peers::Budget};
+use crate::{approval::draw::Beacons, bucket::Bucket, context::Context, peers::Budget};
 use lattice_protocol::{ApprovalCertificate, Certified, Serial, Signers, ValidatorIndex};
 use lattice_relay::Rejection;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const FORGERY_PRICE_US: u64 = 8_000_000;
+/// A batch costs a last pairing, a sync and a message to each backer, however few blocks it has. So after
+/// a few in quick succession, the next waits this long and grows meanwhile.
+const BATCH_GAP_MS: u64 = 40;
+const BATCHES_AT_ONCE: u64 = 8;
 
 #[derive(Default)]
 struct Offers {
@@ -21,6 +25,8 @@ pub struct Certificates {
     blocks: BTreeMap<Serial, Offers>,
     /// Those that come meanwhile share the next job's last pairing.
     is_verifying: bool,
+    batches: Bucket,
+    is_put_off: bool,
 }
 
 impl Certificates {
@@ -39,10 +45,25 @@ impl Certificates {
         }
     }
 
-    pub fn verify(&mut self, ctx: &mut Context, beacons: &Beacons, wanted: BTreeSet<Serial>) {
+    /// Whether those that had to wait can be verified now.
+    pub fn is_due(&self, ctx: &Context) -> bool {
+        self.is_put_off && self.has_turn(ctx)
+    }
+
+    fn has_turn(&self, ctx: &Context) -> bool {
+        let burst_ms = BATCHES_AT_ONCE * BATCH_GAP_MS;
+        !self.is_verifying && self.batches.wait(ctx.now, BATCH_GAP_MS, burst_ms) == 0
+    }
+
+    /// A block that this validator has backed waits for no turn. Its certificate is mostly its own sum.
+    pub fn verify(&mut self, ctx: &mut Context, beacons: &Beacons, mut wanted: BTreeSet<Serial>) {
+        let has_turn = self.has_turn(ctx);
+        self.is_put_off = !has_turn && !wanted.is_empty();
         if self.is_verifying {
             return;
         }
+        let is_own = |it| ctx.state.pending_at(it).is_some_and(|it| it.backers.contains(&ctx.me));
+        wanted.retain(|&serial| has_turn || is_own(serial));
         let (state, now) = (ctx.state.clone(), ctx.now);
         let batch = Vec::from_iter(wanted.into_iter().filter_map(|serial| {
             let beacon = beacons.draw(state.pending_at(serial)?)?.beacon;
@@ -53,6 +74,7 @@ impl Certificates {
         }));
         if !batch.is_empty() {
             self.is_verifying = true;
+            self.batches.charge(now, if has_turn { BATCH_GAP_MS } else { 0 });
             ctx.job(QuickJob::Verify(state, batch));
         }
     }

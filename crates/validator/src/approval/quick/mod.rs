@@ -117,6 +117,7 @@ impl Quick {
     pub fn settle(&mut self, ctx: &mut Context, beacons: &Beacons, checker: &Checker) {
         self.has_news |=
             replace(&mut self.finalized_height, ctx.finalized.height()) < ctx.finalized.height();
+        self.has_news |= self.certificates.is_due(ctx);
         // The proof saves time by spending CPU, which a starved machine needs for the relay chain.
         if !take(&mut self.has_news) || !ctx.synced() || ctx.is_starved() {
             return;

@@ -158,6 +158,27 @@ fn each_flaw_of_a_parent_keeps_both_from_being_signed() {
 }
 
 #[test]
+fn a_stream_of_asks_is_answered_at_once_at_first_and_then_in_batches() {
+    let mut rig = Rig::new(false);
+    let serials = Vec::from_iter((0..12).map(|_| rig.h.net.include(&chain(0))));
+    assert!(serials.iter().all(|&it| !rig.h.net.block(it).backers.contains(&rig.h.ctx.me)));
+    serials.iter().for_each(|&serial| _ = rig.h.net.draw(serial));
+    rig.follow();
+    let mut answers = Vec::new();
+    for serial in rig.serials.into_iter().chain(serials) {
+        let Entry::Certificate(certificate) = rig.h.net.certificate(serial) else { panic!() };
+        let backers = rig.h.net.block(serial).backers;
+        rig.hear(backers[0], Message::AskQuickVote(certificate));
+        answers.push(rig.signed().len());
+    }
+    assert_eq!((answers, rig.syncs), ([[1; 8].as_slice(), &[0; 6]].concat(), 8));
+    rig.h.pass(39);
+    assert_eq!(rig.signed(), []);
+    rig.h.pass(1);
+    assert_eq!((rig.signed().len(), rig.syncs), (6, 9));
+}
+
+#[test]
 fn only_backers_can_make_a_validator_work() {
     let mut rig = Rig::new(false);
     rig.hear(rig.stranger(), Message::AskQuickVote(rig.certificates[0].clone()));
