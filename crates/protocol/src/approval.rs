@@ -4,7 +4,7 @@
 //! signers (R9).
 
 use crate::{
-    Assignment, BadSignature, BlockId, BlsSignature, Digest, PartialSignature, Partials,
+    Assignment, BadSignature, BlockId, BlsSignature, Claim, PartialSignature, Partials,
     SavedCertificate, Saving, Serial, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet,
     bls, sums,
 };
@@ -12,9 +12,7 @@ use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-fn message(validator_set: &ValidatorSet, block: &BlockId) -> bls::Hashed {
-    validator_set.hashed("approval", block)
-}
+const KIND: &str = "approval";
 
 /// "I checked the block, and it is valid." It carries its ticket, without which it would not count.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, BorshSchema)]
@@ -31,7 +29,7 @@ impl Approval {
         block: &BlockId,
         assignment: Assignment,
     ) -> Self {
-        let signature = bls::sign(&keys.seed.voting(), &message(validator_set, block)).into();
+        let signature = bls::sign(&keys.seed.voting(), &validator_set.hashed(KIND, block)).into();
         Self { assignment, signature }
     }
 }
@@ -52,6 +50,11 @@ impl LooseApprovals {
         self.signatures.add(signer, approval.signature);
     }
 
+    /// What [`Self::sum`] will check.
+    pub fn claim(&self, validator_set: &ValidatorSet, signers: &Signers) -> Option<Claim> {
+        self.signatures.claim(validator_set.message(KIND, &self.block), |one| signers.contains(one))
+    }
+
     /// Adds up those of `signers` and checks the sum. If it does not hold, says which are good.
     pub fn sum(
         &self,
@@ -62,7 +65,7 @@ impl LooseApprovals {
         let others = validator_set.thresholds().indices().filter(|&one| !signers.contains(one));
         let wanted = (signers.len().max(1), &others.collect());
         let key = |signer| validator_set.voting_key(signer).copied();
-        self.signatures.combine(&message(validator_set, &self.block), key, wanted, |parts| {
+        self.signatures.combine(&validator_set.hashed(KIND, &self.block), key, wanted, |parts| {
             let sum = Vec::from_iter(parts.iter().map(|part| part.1)).add().to_signature();
             let sum = Approvals { serial, signers: signers.clone(), signature: sum.into() };
             sum.check(validator_set, &self.block).is_ok().then_some(sum)
@@ -95,11 +98,12 @@ impl Approvals {
 
     /// Whether it has passed lately, so that checking it again is free.
     pub fn is_known_good(&self, validator_set: &ValidatorSet, block: &BlockId) -> bool {
-        validator_set.recalls(&self.subject(validator_set, block))
+        self.claim(validator_set, block).is_known_good(validator_set)
     }
 
-    fn subject(&self, validator_set: &ValidatorSet, block: &BlockId) -> Digest {
-        validator_set.message("approvals", &(block, self))
+    fn claim(&self, validator_set: &ValidatorSet, block: &BlockId) -> Claim {
+        let (signers, signature) = (self.signers.clone(), self.signature);
+        Claim { message: validator_set.message(KIND, block), signers, signature }
     }
 
     /// Checks many at once, with weights: in a plain sum a leader could shift value from one to
@@ -118,28 +122,14 @@ impl Approvals {
         all: &[(BlockId, &Self)],
         saved: &[(Saving, &SavedCertificate)],
     ) -> Result<(), BadSignature> {
-        const BAD: BadSignature = BadSignature("sum of approvals");
-        let unknown =
-            Vec::from_iter(all.iter().filter(|one| !one.1.is_known_good(validator_set, &one.0)));
-        let mut claims = Vec::new();
-        for (block, Self { signers, signature, .. }) in &unknown {
-            if signers.is_empty() || !signers.fits(validator_set.thresholds()) {
-                return Err(BAD);
-            }
-            claims.push((signers, message(validator_set, block), signature.point().ok_or(BAD)?));
-        }
-        let saved = crate::saved::unchecked(validator_set, saved);
-        if !sums::verify(validator_set, &crate::saved::claims(validator_set, &saved)?, &claims) {
-            return Err(match (claims.len(), saved.len()) {
-                (0, _) => BadSignature("saved certificate"),
-                (_, 0) => BAD,
-                _ => BadSignature("saved certificate or sum of approvals"),
-            });
-        }
-        unknown
-            .iter()
-            .for_each(|one| validator_set.remember(&one.1.subject(validator_set, &one.0)));
-        Ok(())
+        let claims = Vec::from_iter(all.iter().map(|(block, one)| one.claim(validator_set, block)));
+        let summed = crate::saved::claims(validator_set, saved)?;
+        let bad = match (all.len(), saved.len()) {
+            (0, _) => "saved certificate",
+            (_, 0) => "sum of approvals",
+            _ => "saved certificate or sum of approvals",
+        };
+        sums::verify(validator_set, summed, claims).then_some(()).ok_or(BadSignature(bad))
     }
 }
 

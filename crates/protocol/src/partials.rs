@@ -4,7 +4,8 @@
 //! tried first. But liars could then spoil one try after another, each with one new forgery. So
 //! after the first failure only proven signatures are combined, and each is checked once.
 
-use crate::{PartialSignature, Signers, ValidatorIndex, bls};
+use crate::{Claim, Digest, PartialSignature, Signers, ValidatorIndex, bls};
+use blst::MultiPoint;
 use std::collections::BTreeMap;
 
 /// The result of checking signatures that could not be combined.
@@ -79,6 +80,20 @@ impl Partials {
             *trust = settled;
             self.usable -= usize::from(settled != Trust::Proven);
         }
+    }
+
+    /// The sum of those that are `wanted`, as [`Self::combine`] will first try it, unless a try has failed.
+    pub(crate) fn claim(
+        &self,
+        message: Digest,
+        wanted: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<Claim> {
+        let all = self.signatures.iter().filter(|_| !self.is_spoiled);
+        let all = all.filter(|(signer, one)| one.1 == Trust::Unchecked && wanted(**signer));
+        let (signers, points): (Vec<_>, Vec<_>) =
+            all.filter_map(|(&signer, one)| Some((signer, one.0.point()?))).unzip();
+        let signature = (!points.is_empty()).then(|| points.add())?.to_signature().into();
+        Some(Claim { message, signers: signers.into_iter().collect(), signature })
     }
 
     /// Gives `join` the signatures of at least `needed` validators outside `except`. If it finds

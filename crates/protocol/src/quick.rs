@@ -1,9 +1,9 @@
 //! R24: a quorum's word that an approved block is final, given before the relay chain rules on it.
 
 use crate::{
-    ApprovalCertificate, Beacon, BlockId, BlsSignature, Digest, Header, Link, PartialSignature,
-    Partials, Proof, ProofError, Sifted, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls,
-    format,
+    ApprovalCertificate, Beacon, BlockId, BlsSignature, Claim, Digest, Header, Link,
+    PartialSignature, Partials, Proof, ProofError, Sifted, Signers, ValidatorIndex, ValidatorKeys,
+    ValidatorSet, bls, format,
 };
 use blst::MultiPoint;
 use borsh::{BorshDeserialize, BorshSchema, BorshSerialize};
@@ -61,6 +61,11 @@ impl QuickVotes {
         self.signatures.add(signer, vote.signature);
     }
 
+    /// What [`Self::prove`] will check.
+    pub fn claim(&self, validator_set: &ValidatorSet) -> Option<Claim> {
+        self.signatures.claim(validator_set.message(KIND, &self.block()), |_| true)
+    }
+
     /// Sums the votes and checks the sum. If it is no proof, says which are good.
     pub fn prove(&self, validator_set: &ValidatorSet) -> Result<QuickProof, Sifted> {
         let message = validator_set.hashed(KIND, &self.block());
@@ -106,13 +111,11 @@ pub struct QuickProof {
 
 impl QuickProof {
     fn is_signed_by(&self, validator_set: &ValidatorSet) -> bool {
-        let (Self { signers, .. }, thresholds) = (self, validator_set.thresholds());
-        let message = || validator_set.hashed(KIND, &self.header.id());
-        let holds = |sum| bls::verify(validator_set.voting_sum(signers), &message(), &sum);
-        signers.fits(thresholds)
-            && *signers == signers.iter().collect()
-            && signers.len() >= thresholds.quorum()
-            && self.signature.point().is_some_and(holds)
+        let (signers, signature) = (self.signers.clone(), self.signature);
+        let message = validator_set.message(KIND, &self.header.id());
+        signers == signers.iter().collect()
+            && signers.len() >= validator_set.thresholds().quorum()
+            && Claim { message, signers, signature }.holds(validator_set)
     }
 
     /// The block that it proves final, on the word of this epoch or a later one.

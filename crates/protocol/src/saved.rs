@@ -1,7 +1,7 @@
 //! Availability votes for chunks (R3), and the saved certificate that `two_thirds` of them make.
 
 use crate::{
-    BadSignature, BlockId, BlsSignature, Digest, PartialSignature, Partials, PublicKey, Sifted,
+    BadSignature, BlockId, BlsSignature, Claim, PartialSignature, Partials, PublicKey, Sifted,
     SignedHeader, Signers, ValidatorIndex, ValidatorKeys, ValidatorSet, bls, sums,
 };
 use blst::MultiPoint;
@@ -34,9 +34,7 @@ impl SignedHeader {
     }
 }
 
-fn message(validator_set: &ValidatorSet, saving: &Saving, tick: u64) -> bls::Hashed {
-    validator_set.hashed("receipt", &(saving, tick))
-}
+const KIND: &str = "receipt";
 
 /// "My chunk of this block is on my disk, with that producer's signature." The sender of the message is its signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSchema, BorshSerialize, BorshDeserialize)]
@@ -54,7 +52,7 @@ impl AvailabilityVote {
         saving: Saving,
         tick: u64,
     ) -> Self {
-        let message = message(validator_set, &saving, tick);
+        let message = validator_set.hashed(KIND, &(saving, tick));
         Self { saving, tick, signature: bls::sign(&keys.seed.voting(), &message).into() }
     }
 }
@@ -84,6 +82,11 @@ impl AvailabilityVotes {
         }
     }
 
+    /// What [`Self::certify`] will check.
+    pub fn claim(&self, validator_set: &ValidatorSet) -> Option<Claim> {
+        self.signatures.claim(validator_set.message(KIND, &(self.saving, self.tick)), |_| true)
+    }
+
     /// Sums the availability votes and checks the sum. If it is no certificate, says which are
     /// good.
     pub fn certify(&self, validator_set: &ValidatorSet) -> Result<SavedCertificate, Sifted> {
@@ -99,7 +102,7 @@ impl AvailabilityVotes {
     ) -> Result<SavedCertificate, Sifted> {
         let signed = earlier.map(|earlier| earlier.signers.clone()).unwrap_or_default();
         let needed = validator_set.thresholds().two_thirds().saturating_sub(signed.len());
-        let message = message(validator_set, &self.saving, self.tick);
+        let message = validator_set.hashed(KIND, &(self.saving, self.tick));
         let key = |signer| validator_set.voting_key(signer).copied();
         self.signatures.combine(&message, key, (needed, &signed), |parts| {
             let mut points: Vec<_> = parts.iter().map(|part| part.1).collect();
@@ -147,37 +150,21 @@ impl SavedCertificate {
         validator_set: &ValidatorSet,
         all: &[(Saving, &Self)],
     ) -> Result<(), BadSignature> {
-        let unknown = unchecked(validator_set, all);
-        sums::verify(validator_set, &[], &claims(validator_set, &unknown)?)
+        sums::verify(validator_set, Vec::new(), claims(validator_set, all)?)
             .then_some(())
-            .ok_or(BAD)?;
-        unknown.iter().for_each(|one| validator_set.remember(&subject(validator_set, one)));
-        Ok(())
+            .ok_or(BAD)
     }
 }
 
-fn subject(validator_set: &ValidatorSet, one: &(Saving, &SavedCertificate)) -> Digest {
-    validator_set.message("saved certificate", one)
-}
-
-/// Those that are not remembered as good. A sum holds without the others just if it holds with them.
-pub(crate) fn unchecked<'a>(
+pub(crate) fn claims(
     validator_set: &ValidatorSet,
-    all: &[(Saving, &'a SavedCertificate)],
-) -> Vec<(Saving, &'a SavedCertificate)> {
-    all.iter().filter(|one| !validator_set.recalls(&subject(validator_set, one))).copied().collect()
-}
-
-pub(crate) fn claims<'a>(
-    validator_set: &ValidatorSet,
-    all: &[(Saving, &'a SavedCertificate)],
-) -> Result<Vec<sums::Claim<'a>>, BadSignature> {
-    let thresholds = validator_set.thresholds();
-    let claim = |&(saving, SavedCertificate { tick, signers, signature }): &(_, &'a _)| {
-        if !signers.fits(thresholds) || signers.len() < thresholds.two_thirds() {
-            return Err(BAD);
-        }
-        Ok((signers, message(validator_set, &saving, *tick), signature.point().ok_or(BAD)?))
+    all: &[(Saving, &SavedCertificate)],
+) -> Result<Vec<Claim>, BadSignature> {
+    let claim = |(saving, saved): &(Saving, &SavedCertificate)| {
+        let SavedCertificate { tick, signers, signature } = (*saved).clone();
+        let is_enough = signers.len() >= validator_set.thresholds().two_thirds();
+        let message = validator_set.message(KIND, &(saving, tick));
+        is_enough.then_some(Claim { message, signers, signature }).ok_or(BAD)
     };
     all.iter().map(claim).collect()
 }

@@ -5,23 +5,61 @@
 //! batch costs more pairings than there are validators.
 
 use crate::{
-    Digest, Signers, ValidatorSet,
-    bls::{self, Folded, Hashed, Signature},
+    BlsSignature, Digest, Signers, ValidatorSet,
+    bls::{self, Folded, Group},
     pairing::{Key, pairs_up},
     probe::Chore,
 };
 use blst::{MultiPoint, blst_p1, p1_affines};
+use borsh::BorshSerialize;
 
-/// What should be the sum of these validators' signatures on a message. They fit the set, and are at least one.
-pub(crate) type Claim<'a> = (&'a Signers, Hashed, Signature);
+/// What should be the sum of some validators' signatures on one message.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Claim {
+    pub(crate) message: Digest,
+    pub(crate) signers: Signers,
+    pub(crate) signature: BlsSignature,
+}
+
+impl Claim {
+    /// Checks them together, and remembers them if all are good. It decides nothing: whatever is made of
+    /// one must still pass its own check, which is then nearly free.
+    pub fn check_ahead(validator_set: &ValidatorSet, all: Vec<Self>) {
+        verify(validator_set, Vec::new(), all);
+    }
+
+    pub(crate) fn holds(self, validator_set: &ValidatorSet) -> bool {
+        verify(validator_set, Vec::new(), vec![self])
+    }
+
+    pub(crate) fn is_known_good(&self, validator_set: &ValidatorSet) -> bool {
+        validator_set.recalls(&("sum", self))
+    }
+}
 
 /// A pairing with a prepared key takes as long as so many additions of points, and any other twice as long.
 const PAIRING_ADDITIONS: usize = 250;
 
-/// Whether each of `each` is good by itself, and each signer of `summed` has signed its message.
-pub(crate) fn verify(validator_set: &ValidatorSet, summed: &[Claim], each: &[Claim]) -> bool {
-    let ((mut sets, summed), (more_sets, each)) = (grouped(summed), grouped(each));
-    sets.extend(more_sets);
+/// Whether each of `each` is good by itself, and each signer of `summed` has signed its message. Good ones
+/// are remembered, and left out from then on: a sum holds without them just if it holds with them.
+pub(crate) fn verify(
+    validator_set: &ValidatorSet,
+    mut summed: Vec<Claim>,
+    mut each: Vec<Claim>,
+) -> bool {
+    summed.retain(|claim| !claim.is_known_good(validator_set));
+    each.retain(|claim| !claim.is_known_good(validator_set));
+    let groups = grouped(validator_set, &summed).zip(grouped(validator_set, &each));
+    let holds = groups.is_some_and(|(summed, each)| pair(validator_set, summed, each));
+    each.iter().filter(|_| holds).for_each(|claim| validator_set.remember(&("sum", claim)));
+    holds
+}
+
+/// Sets of signers, and what each has signed.
+type Groups<'a> = (Vec<&'a Signers>, Vec<Group>);
+
+fn pair(validator_set: &ValidatorSet, (sets, summed): Groups, (more_sets, each): Groups) -> bool {
+    let sets = [sets, more_sets].concat();
     if sets.is_empty() {
         return true;
     }
@@ -39,17 +77,20 @@ pub(crate) fn verify(validator_set: &ValidatorSet, summed: &[Claim], each: &[Cla
 }
 
 /// Claims with the same signers have the same key, and so share a pairing.
-fn grouped<'a>(claims: &[Claim<'a>]) -> (Vec<&'a Signers>, Vec<Vec<(Hashed, Signature)>>) {
-    let (mut sets, mut groups) = (Vec::new(), Vec::<Vec<_>>::new());
-    for &(signers, message, signature) in claims {
+fn grouped<'a>(validator_set: &ValidatorSet, claims: &'a [Claim]) -> Option<Groups<'a>> {
+    let (mut sets, mut groups) = (Vec::new(), Vec::<Group>::new());
+    for Claim { message, signers, signature } in claims {
+        if signers.is_empty() || !signers.fits(validator_set.thresholds()) {
+            return None;
+        }
         let at = sets.iter().position(|&set| set == signers).unwrap_or_else(|| {
             sets.push(signers);
             groups.push(Vec::new());
             sets.len() - 1
         });
-        groups[at].push((message, signature));
+        groups[at].push((validator_set.hashed_under(bls::DST, &message.0), signature.point()?));
     }
-    (sets, groups)
+    Some((sets, groups))
 }
 
 fn by_validator<'a>(

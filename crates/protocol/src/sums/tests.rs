@@ -2,7 +2,9 @@
 
 use super::*;
 use crate::{
-    Params, ValidatorKeys, deal,
+    Params, ValidatorKeys,
+    bls::Signature,
+    deal,
     probe::{self, Probe, Work},
 };
 use blst::{blst_p1_affine, min_sig::AggregateSignature};
@@ -12,7 +14,7 @@ use std::{any::Any, cell::RefCell, rc::Rc, sync::Arc};
 const VALIDATORS: u16 = 10;
 const SIZES: [usize; 2] = [4, 12];
 
-type Owned = (Signers, Hashed, Signature);
+type Owned = (Signers, Digest, Signature);
 
 struct Net(Arc<ValidatorSet>, Vec<ValidatorKeys>);
 
@@ -29,7 +31,7 @@ impl Net {
         let message = self.0.hashed("test", &number);
         let sign = |one| bls::sign(&self.1[usize::from(one)].seed.voting(), &message);
         let sum = Vec::from_iter(signers.iter().map(sign)).add().to_signature();
-        (signers, message, sum)
+        (signers, self.0.message("test", &number), sum)
     }
 
     /// The first two have the same signers, and the last validator is in none.
@@ -37,11 +39,15 @@ impl Net {
         Vec::from_iter((0..size).map(|at| self.claim(37 * at.max(1) % 512, at)))
     }
 
-    /// The first `summed` of them have no weights.
+    /// The first `summed` of them have no weights. None is known from an earlier call.
     fn holds(&self, all: &[Owned], summed: usize) -> bool {
-        let claims = Vec::from_iter(all.iter().map(|it| (&it.0, it.1, it.2)));
-        verify(&self.0, &claims[..summed], &claims[summed..])
+        verify(&self.0.at([].into_iter()), claims(&all[..summed]), claims(&all[summed..]))
     }
+}
+
+fn claims(all: &[Owned]) -> Vec<Claim> {
+    let claim = |(signers, message, sum): Owned| Claim { message, signers, signature: sum.into() };
+    all.iter().cloned().map(claim).collect()
 }
 
 #[derive(Default)]
@@ -115,6 +121,19 @@ fn a_batch_holds_only_if_every_signer_signed_its_own_messages() {
 }
 
 #[test]
+fn only_what_has_passed_by_itself_is_remembered() {
+    let net = Net::new();
+    let good = net.batch(SIZES[0]);
+    let known = |all| Vec::from_iter(claims(all).iter().map(|it| it.is_known_good(&net.0)));
+    let mut swapped = good.clone();
+    (swapped[0].2, swapped[1].2) = (good[1].2, good[0].2);
+    Claim::check_ahead(&net.0, claims(&swapped));
+    assert_eq!(known(&swapped), [false; 4]);
+    assert!(verify(&net.0, claims(&swapped[..2]), claims(&swapped[2..])));
+    assert_eq!(known(&swapped), [false, false, true, true]);
+}
+
+#[test]
 fn a_signature_outside_the_group_is_refused() {
     let on_curve = |x| Signature::uncompress(&[[0x80].as_slice(), &[x; 47]].concat()).ok();
     let stray = (1..=u8::MAX).filter_map(on_curve).find(|p| !p.subgroup_check()).unwrap();
@@ -126,7 +145,8 @@ fn a_signature_outside_the_group_is_refused() {
         let mut sum = AggregateSignature::from_signature(&batch[0].2);
         sum.add_aggregate(&unseen);
         batch[0].2 = sum.to_signature();
-        assert!(!bls::verify(net.0.voting_sum(&batch[0].0), &batch[0].1, &batch[0].2));
+        let (key, message) = (net.0.voting_sum(&batch[0].0), net.0.hashed("test", &0_usize));
+        assert!(!bls::verify(key, &message, &batch[0].2));
         assert!([0, 1, batch.len()].iter().all(|&summed| !net.holds(&batch, summed)));
     }
 }

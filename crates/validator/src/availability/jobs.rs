@@ -69,6 +69,10 @@ impl JobRunner {
                 tracing::debug!(target: "lattice::block", %block, tick, synced, "chunk");
                 AvailabilityDone::Held { saving, tick, held }
             }
+            AvailabilityJob::Certify(saving, votes, None) => {
+                let result = self.sum(votes, AvailabilityVotes::claim, AvailabilityVotes::certify);
+                AvailabilityDone::Certified(saving, result.await?)
+            }
             AvailabilityJob::Certify(saving, availability_votes, earlier) => {
                 let certify =
                     move || availability_votes.certify_beyond(&validator_set, earlier.as_ref());

@@ -76,8 +76,7 @@ impl JobRunner {
             }
             QuickJob::Sum(votes) => QuickDone::Summed(
                 votes.block(),
-                self.work(Urgency::Prompt, move || votes.prove(&validator_set).map(Box::new))
-                    .await?,
+                self.sum(*votes, QuickVotes::claim, QuickVotes::prove).await?.map(Box::new),
             ),
         })
     }
