@@ -7,10 +7,10 @@ use lattice_relay::Rejection;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const FORGERY_PRICE_US: u64 = 8_000_000;
-/// A batch costs a last pairing, a sync and a message to each backer, however few blocks it has. So after
-/// a few in quick succession, the next waits this long and grows meanwhile.
+/// A batch costs a last pairing, a sync and a message to each backer, however few blocks it has. So under a
+/// lasting load the next waits this long, and grows meanwhile. A burst of large blocks waits for nothing.
 const BATCH_GAP_MS: u64 = 40;
-const BATCHES_AT_ONCE: u64 = 8;
+const BATCHES_AT_ONCE: u64 = 64;
 
 #[derive(Default)]
 struct Offers {

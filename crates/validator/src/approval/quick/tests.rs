@@ -19,7 +19,10 @@ struct Rig {
 
 impl Rig {
     fn new(is_backer: bool) -> Self {
-        let mut net = Net::new(10, 1);
+        Self::on(Net::new(10, 1), is_backer)
+    }
+
+    fn on(mut net: Net, is_backer: bool) -> Self {
         let serials = [0; 2].map(|_| net.include(&chain(0)));
         let certificates = serials.map(|serial| {
             net.draw(serial);
@@ -159,23 +162,27 @@ fn each_flaw_of_a_parent_keeps_both_from_being_signed() {
 
 #[test]
 fn a_stream_of_asks_is_answered_at_once_at_first_and_then_in_batches() {
-    let mut rig = Rig::new(false);
-    let serials = Vec::from_iter((0..12).map(|_| rig.h.net.include(&chain(0))));
-    assert!(serials.iter().all(|&it| !rig.h.net.block(it).backers.contains(&rig.h.ctx.me)));
-    serials.iter().for_each(|&serial| _ = rig.h.net.draw(serial));
+    let mut rig = Rig::on(Net::new(10, 120), false);
+    let net = &mut rig.h.net;
+    let candidates =
+        (1..120).map(|at| Entry::Candidate(Box::new(net.candidate(net.header(&chain(at), 0)))));
+    let first = net.state.next_serial();
+    net.step(&Vec::from_iter(candidates));
+    net.draw(first);
     rig.follow();
+    let (net, me) = (rig.h.net.clone(), rig.h.ctx.me);
+    let others = (first..first + 119).filter(|&it| !net.block(it).backers.contains(&me));
     let mut answers = Vec::new();
-    for serial in rig.serials.into_iter().chain(serials) {
-        let Entry::Certificate(certificate) = rig.h.net.certificate(serial) else { panic!() };
-        let backers = rig.h.net.block(serial).backers;
-        rig.hear(backers[0], Message::AskQuickVote(certificate));
+    for serial in others.take(70) {
+        let Entry::Certificate(certificate) = net.certificate(serial) else { panic!() };
+        rig.hear(net.block(serial).backers[0], Message::AskQuickVote(certificate));
         answers.push(rig.signed().len());
     }
-    assert_eq!((answers, rig.syncs), ([[1; 8].as_slice(), &[0; 6]].concat(), 8));
+    assert_eq!((answers, rig.syncs), ([[1; 64].as_slice(), &[0; 6]].concat(), 64));
     rig.h.pass(39);
     assert_eq!(rig.signed(), []);
     rig.h.pass(1);
-    assert_eq!((rig.signed().len(), rig.syncs), (6, 9));
+    assert_eq!((rig.signed().len(), rig.syncs), (6, 65));
 }
 
 #[test]
