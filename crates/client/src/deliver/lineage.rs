@@ -2,13 +2,18 @@
 
 use crate::machine::{Backlog, State};
 use lattice_protocol::BlockId;
-use std::collections::BTreeMap;
-use tokio::sync::watch;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::{sync::watch, time::Instant};
+
+/// A block ends no sooner than its ancestors. So one that was saved this much later than the oldest of them
+/// asks nobody about its end yet, and a network that falls behind gets no more polls for that.
+const FRONT: Duration = Duration::from_secs(4);
 
 /// How far a block has come, as its child needs to know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
-    UnderWay(State, Backlog),
+    /// With when it or an ancestor that is under way was first saved.
+    UnderWay(State, Backlog, Option<Instant>),
     /// No delivery here is following it. It may be final.
     Unknown,
     RefusedByTerms,
@@ -16,6 +21,21 @@ pub(crate) enum Fate {
     Dead,
     /// To this final block, and its children with it.
     Lost(BlockId),
+}
+
+impl Fate {
+    /// What to tell the child of this block's child, which was saved at `saved`.
+    pub fn first_saved(self, saved: Option<Instant>) -> Option<Instant> {
+        match self {
+            Self::UnderWay(_, _, Some(first)) => Some(first),
+            _ => saved,
+        }
+    }
+
+    /// Whether this block's child may end soon.
+    pub fn has_at_front(self, saved: Option<Instant>) -> bool {
+        saved <= self.first_saved(saved).map(|first| first + FRONT)
+    }
 }
 
 /// A block is remembered for as long as it, or a child, is being delivered.

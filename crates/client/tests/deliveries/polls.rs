@@ -2,8 +2,12 @@
 
 use crate::network::{Network, Request};
 use axum::{Json, response::IntoResponse};
-use lattice_client::{Client, Code, Problem, Progress, wire::HandInStep};
-use lattice_protocol::Entry;
+use futures::FutureExt;
+use lattice_client::{
+    Client, Code, Draft, Problem, Progress,
+    wire::{HandInStep, SIGNED_HEADER},
+};
+use lattice_protocol::{Entry, encode};
 use parking_lot::Mutex;
 use std::{
     future::pending,
@@ -13,7 +17,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A client that counts its reads of blocks. Validators are frozen, or else refuse at once.
 fn counting(network: &Network, are_frozen: bool) -> (Client, Arc<AtomicUsize>) {
@@ -116,4 +120,49 @@ async fn acceptance_is_reported_although_the_proof_comes_before_any_certificate(
     };
     timeout(Duration::from_secs(120), client.deliver(&draft, note)).await.unwrap().unwrap();
     assert!(accepted.into_inner().is_some_and(|at| at >= opens));
+}
+
+/// Bug 4680. Validators save every block and hold every poll, and nothing ends.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_saved_blocks_gets_only_a_few_polls() {
+    let network = Network::new(10, "validators");
+    let first = network.draft(network.info.included, 8);
+    let line = std::iter::successors(Some(first), |it| Some(network.draft(it.tip(), 8)));
+    let drafts = Vec::from_iter(line.take(20));
+    let saved = Vec::from_iter(drafts.iter().map(|it| {
+        let saved = HandInStep::Saved(Box::new(network.net.candidate(it.header.body.clone())));
+        (hex::encode(encode(&it.header)), serde_json::to_string(&saved).unwrap() + "\n")
+    }));
+    let polls = Arc::new(Mutex::new(Vec::new()));
+    let (noted, began) = (polls.clone(), Instant::now());
+    let client = network.client(move |request: Request| {
+        let wait_ms = request.query.split_once("wait_ms=").map_or(0, |it| it.1.parse().unwrap());
+        let answer = match request.path()[..] {
+            ["hand-in"] => {
+                let own = saved.iter().find(|it| request.headers[SIGNED_HEADER] == it.0);
+                own.unwrap().1.clone().into_response()
+            }
+            ["blocks", id, ..] => {
+                noted.lock().extend((wait_ms > 0).then(|| (id.to_owned(), began.elapsed())));
+                Code::NotFinal.because("yet").into_response()
+            }
+            _ => Code::Busy.because("later").into_response(),
+        };
+        sleep(Duration::from_millis(wait_ms)).map(|()| answer)
+    });
+    // Each delivery is given up after a minute, which its children take for its end.
+    let deliver = async |(nth, draft)| {
+        sleep(Duration::from_millis(1500) * nth).await;
+        timeout(Duration::from_secs(60), client.deliver(draft, |_| ())).await.unwrap_err()
+    };
+    futures::future::join_all((0..).zip(&drafts).map(deliver)).await;
+    let before = |draft: &Draft, end_s| {
+        let is_its = |it: &&(String, Duration)| it.0 == draft.id().to_string();
+        polls.lock().iter().filter(is_its).filter(|it| it.1.as_secs() < end_s).count()
+    };
+    for (nth, draft) in drafts.iter().enumerate() {
+        let early = before(draft, 60);
+        assert!(if nth < 3 { (20..70).contains(&early) } else { early == 0 }, "{nth}: {early}");
+        assert!(before(draft, 100) >= 5, "block {nth} never came to the front");
+    }
 }
