@@ -295,7 +295,11 @@ impl<'a> Connection<'a> {
             }
         }
         self.warmth.signal(&self.shared.season, record, self.sent_at, Instant::now());
-        self.outbox(|outbox| outbox.fill(record, LENGTH_BYTES + RECORD_BYTES));
+        self.outbox(|outbox| {
+            if record.len() > LENGTH_BYTES || !outbox.awaits_the_beat() {
+                outbox.fill(record, LENGTH_BYTES + RECORD_BYTES, self.shared.beat.is_on());
+            }
+        });
         if record.len() == LENGTH_BYTES {
             self.warmth.pad(record);
         }

@@ -81,7 +81,7 @@ fn real_records(rng: &mut StdRng) -> Vec<Vec<u8>> {
     }
     let next = || {
         let mut record = Vec::new();
-        outbox.fill(&mut record, RECORD_BYTES);
+        outbox.fill(&mut record, RECORD_BYTES, false);
         (!record.is_empty()).then_some(record)
     };
     std::iter::from_fn(next).collect()
@@ -236,6 +236,7 @@ impl Scene {
             padding_bytes: 0,
             season: super::warm::Season::new(2, 0, tokio::time::Instant::now()),
             room: Default::default(),
+            beat: Default::default(),
             metrics: MeshMetrics::new(&context.child("liar")),
         };
         Self { context, victim, honest, address: addresses[2], liar, _liars_port }

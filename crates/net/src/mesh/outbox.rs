@@ -1,7 +1,8 @@
 //! What waits to go to one peer, and what goes next. No I/O.
 
-use super::frame::{
-    FRAME_HEADER_BYTES, Frame, MIN_PIECE_BYTES, Violation, cost, smallest_grant, window,
+use super::{
+    beat,
+    frame::{FRAME_HEADER_BYTES, Frame, MIN_PIECE_BYTES, Violation, cost, smallest_grant, window},
 };
 use crate::Lane;
 use bytes::Bytes;
@@ -18,6 +19,8 @@ const STALLED_BYTES: i64 = 256 << 10;
 const STALE_AFTER: Duration = Duration::from_secs(20);
 /// An empty queue keeps room for this many messages.
 const IDLE_CAPACITY: usize = 4;
+/// So much is worth a packet of its own.
+const FULL_BYTES: i64 = 12 << 10;
 
 /// A queue takes another message while it holds less than this.
 fn burst_bytes(lane: Lane) -> i64 {
@@ -72,17 +75,36 @@ impl Queue {
     }
 }
 
-pub struct Outbox([Queue; 4]);
+pub struct Outbox {
+    queues: [Queue; 4],
+    /// It has sent something since the last [beat].
+    has_had_its_turn: bool,
+}
 
 impl Outbox {
     pub fn new() -> Self {
-        Self(Lane::ALL.map(|lane| Queue {
+        let queues = Lane::ALL.map(|lane| Queue {
             lane,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             current: None,
             credit: window(lane),
-        }))
+        });
+        Self { queues, has_had_its_turn: false }
+    }
+
+    pub fn awaits_the_beat(&self) -> bool {
+        let may_wait = |queue: &Queue| {
+            let most_bytes = if beat::may_wait(queue.lane) { FULL_BYTES } else { 0 };
+            queue.current.is_none() && queue.waiting_bytes <= most_bytes
+        };
+        self.has_had_its_turn && self.queues.iter().all(may_wait)
+    }
+
+    /// Returns whether messages have been waiting for it.
+    pub fn on_beat(&mut self) -> bool {
+        std::mem::take(&mut self.has_had_its_turn)
+            && self.queues.iter().any(|queue| !queue.waiting.is_empty())
     }
 
     /// Queues a message if there is room. Calls `dropped` for it if not, and for stale ones.
@@ -93,13 +115,13 @@ impl Outbox {
         now: Instant,
         mut dropped: impl FnMut(Lane),
     ) {
-        for queue in &mut self.0 {
+        for queue in &mut self.queues {
             while queue.is_oldest_over(STALE_AFTER, now) {
                 queue.pop();
                 dropped(queue.lane);
             }
         }
-        let queue = &mut self.0[lane as usize];
+        let queue = &mut self.queues[lane as usize];
         let is_stalled = queue.is_oldest_over(STALLED_AFTER, now);
         if queue.waiting_bytes >= if is_stalled { STALLED_BYTES } else { burst_bytes(lane) } {
             return dropped(lane);
@@ -109,7 +131,7 @@ impl Outbox {
     }
 
     pub fn grant(&mut self, lane: Lane, credit: i64) -> Result<(), Violation> {
-        let queue = &mut self.0[lane as usize];
+        let queue = &mut self.queues[lane as usize];
         queue.credit += credit;
         if credit < smallest_grant(lane) || queue.credit > window(lane) {
             return Err(Violation("a grant of credit that was not due"));
@@ -118,13 +140,14 @@ impl Outbox {
     }
 
     /// Appends frames to `out`, most urgent lane first, until it is about `limit` bytes long.
-    pub fn fill(&mut self, out: &mut Vec<u8>, limit: usize) {
-        for queue in &mut self.0 {
+    pub fn fill(&mut self, out: &mut Vec<u8>, limit: usize, has_a_beat: bool) {
+        for queue in &mut self.queues {
             loop {
                 let room = limit.saturating_sub(out.len() + FRAME_HEADER_BYTES);
                 if room < MIN_PIECE_BYTES || !queue.write_piece(out, room) {
                     break;
                 }
+                self.has_had_its_turn = has_a_beat;
             }
         }
     }
@@ -136,7 +159,7 @@ mod tests {
 
     fn next_lanes(outbox: &mut Outbox) -> Vec<Lane> {
         let (mut record, mut lanes) = (Vec::new(), Vec::new());
-        outbox.fill(&mut record, 64_000);
+        outbox.fill(&mut record, 64_000, true);
         let mut rest = &record[..];
         while let Ok(Frame::Piece { lane, .. }) = Frame::read(&mut rest) {
             lanes.push(lane);
@@ -154,12 +177,36 @@ mod tests {
     }
 
     #[test]
+    fn only_small_messages_of_the_pipeline_wait_for_the_beat_and_none_is_left_behind() {
+        let (mut outbox, now) = (Outbox::new(), Instant::now());
+        let waits = |outbox: &mut Outbox, lane, bytes| {
+            outbox.push(lane, &vec![0; bytes].into(), now, |_| panic!());
+            outbox.awaits_the_beat()
+        };
+        assert!(!waits(&mut outbox, Lane::Duty, 100), "the first goes at once");
+        next_lanes(&mut outbox);
+        for (lane, bytes) in [(Lane::Engine, 0), (Lane::Log, 100), (Lane::Bulk, 13_000)] {
+            assert!(waits(&mut outbox, Lane::Duty, 100));
+            assert!(!waits(&mut outbox, lane, bytes));
+            assert_eq!(next_lanes(&mut outbox).len(), 2);
+        }
+        assert!(!waits(&mut outbox, Lane::Bulk, 70_000));
+        next_lanes(&mut outbox);
+        assert!(!outbox.awaits_the_beat(), "a message that is under way goes on");
+        next_lanes(&mut outbox);
+        assert!(waits(&mut outbox, Lane::Duty, 100) && waits(&mut outbox, Lane::Bulk, 1000));
+        assert!(outbox.on_beat() && !outbox.awaits_the_beat());
+        outbox.fill(&mut Vec::new(), 64_000, false);
+        assert!(!waits(&mut outbox, Lane::Duty, 100), "no further beat will come");
+    }
+
+    #[test]
     fn a_peer_that_takes_nothing_costs_bounded_memory() {
         let (mut outbox, start, chunk) = (Outbox::new(), Instant::now(), vec![0; 26_000].into());
         let mut dropped = 0;
         for ms in 0..30_000 {
             outbox.push(Lane::Bulk, &chunk, start + Duration::from_millis(ms), |_| dropped += 1);
-            let held = outbox.0[Lane::Bulk as usize].waiting_bytes;
+            let held = outbox.queues[Lane::Bulk as usize].waiting_bytes;
             assert!(held < burst_bytes(Lane::Bulk) + 27_000);
             assert!(ms > 300 || dropped == 0, "a burst is kept whole");
         }
