@@ -14,15 +14,26 @@ use lattice_executor::{
     Fault, Limits,
     engine::{self, Compiler, Prepared},
 };
+use std::sync::LazyLock;
 use wasmtime::{Config, Engine, Module, WasmFeatures};
 
 /// The compiler.
-pub const CRANELIFT: Compiler = Compiler { compile, load };
+pub const CRANELIFT: Compiler = Compiler { prepare, compile, load };
 
 /// What host functions and Wasmtime itself may take of the thread's stack.
 const HOST_STACK_BYTES: usize = 2 << 20;
 
-fn engine() -> Result<Engine, Fault> {
+fn prepare() {
+    _ = engine();
+    Engine::tls_eager_initialize();
+}
+
+fn engine() -> Result<&'static Engine, Fault> {
+    static ENGINE: LazyLock<Result<Engine, Fault>> = LazyLock::new(new_engine);
+    ENGINE.as_ref().map_err(Fault::clone)
+}
+
+fn new_engine() -> Result<Engine, Fault> {
     let mut config = Config::new();
     config
         .wasm_features(WasmFeatures::all(), false)
@@ -45,7 +56,7 @@ fn compile(module: &[u8]) -> Result<Vec<u8>, Fault> {
 #[allow(unsafe_code)]
 unsafe fn load(code: &[u8], limits: Limits) -> Result<Prepared, Fault> {
     // SAFETY: the caller answers for the code.
-    let module = unsafe { Module::deserialize(&engine()?, code) }.map_err(Fault::new)?;
+    let module = unsafe { Module::deserialize(engine()?, code) }.map_err(Fault::new)?;
     let linked = instance::link(&module).map_err(Fault::new)?;
     Ok(Box::new(move |block| engine::run(|share| Native::new(&linked, share), limits, block)))
 }

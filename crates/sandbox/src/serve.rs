@@ -30,6 +30,7 @@ pub(crate) fn serve(name: &'static str, compiler: Option<Compiler>) -> ! {
     let serve = move || {
         STARTED.wait();
         if name == STARTER_NAME {
+            compiler.inspect(|compiler| (compiler.prepare)());
             os::copy_on_request();
         }
         _ = Server { compiler, unconfined: os::confine().err(), kept: None }.serve();
