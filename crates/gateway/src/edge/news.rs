@@ -16,6 +16,8 @@ const HOLD: Duration = Duration::from_secs(4);
 /// A validator may sit on its news, so more are asked, after pauses that double from this length.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Each open poll beyond so many lengthens the shortest pause by the first.
+const HASTY_POLLS: usize = 4;
 /// A current look takes no longer while a third and one answer.
 const LOOK_TIME: Duration = Duration::from_secs(5);
 
@@ -31,8 +33,10 @@ impl Gateway {
             let silence = Duration::from_millis(self.state.borrow().core.silence_ms(self.now_ms()));
             let is_overdue = silence > HOLD + FIRST_PAUSE + block_time || self.height() == 0;
             polls.push(self.poll(is_overdue));
-            let least = Instant::now() + FIRST_PAUSE;
-            let mut next = if is_overdue { least } else { least + (pause - FIRST_PAUSE) };
+            // Validators who are only slow must not get ever more polls for that.
+            let least_pause = FIRST_PAUSE * (1 + polls.len().saturating_sub(HASTY_POLLS)) as u32;
+            let (began, least) = (Instant::now(), Instant::now() + least_pause.min(LONGEST_PAUSE));
+            let mut next = if is_overdue { least } else { least.max(began + pause) };
             pause = LONGEST_PAUSE.min(pause * 2);
             loop {
                 tokio::select! {

@@ -13,7 +13,15 @@ use super::{
 };
 use crate::{Code, Problem};
 use parking_lot::Mutex;
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{sync::watch, time::Instant};
 
 #[derive(Clone)]
@@ -21,7 +29,7 @@ pub struct Permits(Arc<Terms>);
 
 struct Terms {
     name: String,
-    capacity: usize,
+    capacity: AtomicUsize,
     fair_time: Duration,
     room: Mutex<Room>,
 }
@@ -140,7 +148,17 @@ impl Room {
 impl Permits {
     /// `name` is that of the limit, for errors and metrics.
     pub fn new(name: impl Into<String>, capacity: usize, fair_time: Duration) -> Self {
-        Self(Arc::new(Terms { name: name.into(), capacity, fair_time, room: Mutex::default() }))
+        let (name, capacity) = (name.into(), capacity.into());
+        Self(Arc::new(Terms { name, capacity, fair_time, room: Mutex::default() }))
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.0.capacity.load(Relaxed)
+    }
+
+    /// It never shrinks.
+    pub fn widen_to(&self, capacity: usize) {
+        self.0.capacity.fetch_max(capacity, Relaxed);
     }
 
     pub fn taken(&self) -> usize {
@@ -154,12 +172,12 @@ impl Permits {
     }
 
     fn full(&self, outcome: &str) -> Problem {
-        let Terms { name, capacity, .. } = &*self.0;
+        let (name, capacity) = (&self.0.name, self.capacity());
         Code::Busy.because(format!("{outcome}: the limit on {name} is {capacity}"))
     }
 
     fn make_room(&self, room: &mut Room, asker: Account, size: usize) -> Result<(), Problem> {
-        while room.taken + size > self.0.capacity {
+        while room.taken + size > self.capacity() {
             if let Some(place) = room.to_evict(asker, size, self.0.fair_time) {
                 room.end_turn(place);
             } else if let Some(place) = room.claim(asker, size).and_then(|it| room.behind(it)) {
@@ -211,8 +229,8 @@ impl Permit {
         Ok(self)
     }
 
-    pub(super) fn capacity(&self) -> usize {
-        self.permits.0.capacity
+    pub(super) fn permits(&self) -> &Permits {
+        &self.permits
     }
 
     pub(super) fn grow(&self, by: usize) -> Result<(), Problem> {

@@ -27,7 +27,7 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     num::NonZeroU32,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::Poll,
     time::Duration,
 };
@@ -103,7 +103,12 @@ pub struct Connection(Arc<Permit>);
 impl Connection {
     /// How many may be reserved at once, so that as many are left for everybody else.
     pub fn reservable(&self) -> usize {
-        self.0.capacity() / 2
+        self.0.permits().capacity() / 2
+    }
+
+    /// Has its server take at least so many connections from now on, if there are files for them.
+    pub fn make_room_for(&self, connections: usize) {
+        self.0.permits().widen_to(connections.min(*MOST_FILES));
     }
 
     /// No other connection can take this one's place while the result lives. It is for requests
@@ -124,10 +129,10 @@ impl Drop for Reservation {
 
 /// Raises the soft limit on open files, which is often 1,024. Connections get at most a quarter of
 /// them, so that they never take those that the process needs for its disk and its own calls.
-fn most_connections() -> usize {
+static MOST_FILES: LazyLock<usize> = LazyLock::new(|| {
     let files = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(1024);
-    (files / 4).min(CONNECTIONS as u64) as usize
-}
+    (files / 4).try_into().unwrap_or(usize::MAX)
+});
 
 /// Serves `router` until the future is dropped.
 pub async fn serve(door: impl Into<Door>, router: Router) -> Infallible {
@@ -162,12 +167,11 @@ pub async fn serve_calls<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         .layer(from_fn(events::keep_event_sources))
         .layer(from_fn(public::label));
     let forwarded = router.clone().layer(Extension(Forwarded));
-    let most = most_connections();
-    let permits = Permits::new("connections", most, Duration::ZERO);
+    let permits = Permits::new("connections", CONNECTIONS.min(*MOST_FILES), Duration::ZERO);
     let mut connections = tokio::task::JoinSet::new();
     loop {
         // An evicted connection keeps its file until its task has ended.
-        while connections.len() > most {
+        while connections.len() > permits.capacity() {
             connections.join_next().await;
         }
         let Call { stream, from, is_forwarded } = match calls.next().await {

@@ -27,6 +27,7 @@ mod quick_proof;
 mod reads;
 mod records;
 mod restored;
+mod room;
 mod seat;
 mod stage_proof;
 mod stripes;
@@ -48,7 +49,7 @@ use axum::{
     extract::{Request, State},
     handler::Handler,
     http::{HeaderValue, Method, Uri, header::CONNECTION},
-    middleware::{Next, from_fn, from_fn_with_state, map_response},
+    middleware::{Next, from_fn_with_state, map_response},
     response::{IntoResponse, Response},
     routing::{any_service, get, post},
 };
@@ -296,12 +297,17 @@ pub fn router(validator: Handle, metrics: Metrics, data: Option<(PathBuf, usize)
     });
     let guard = from_fn_with_state(api.clone(), moved::guard);
     let floor = from_fn_with_state(api.clone(), chain_proof::from_height);
-    let reader = from_fn(async |request, next: Next| {
-        lattice_validator::READER.scope(Caller::current().0, next.run(request)).await
-    });
+    let reader = from_fn_with_state(api.clone(), receive);
     let sign = from_fn_with_state(api.clone(), sign);
     let site = Site { limits: api.limits.clone(), reads: api }.router(own, Document::openapi());
     site.layer(reader).layer(guard).layer(floor).layer(stamp).layer(sign)
+}
+
+async fn receive(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+    let validators = api.validator.validator_set().thresholds().size();
+    let network = (api.validator.state().chain_count(), validators);
+    room::fit(network, &api.limits, request.extensions().get());
+    lattice_validator::READER.scope(Caller::current().0, next.run(request)).await
 }
 
 async fn sign(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
