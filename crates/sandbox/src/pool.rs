@@ -38,13 +38,15 @@ enum Chore {
 pub(crate) struct Pool {
     program: PathBuf,
     idle: Arc<Idle>,
+    /// Only the keeper makes one. Its copies are the keeper's children, whoever asks for them.
+    starter: Arc<Mutex<Option<Starter>>>,
     /// `None` until its first chore.
     keeper: Mutex<Option<Sender<Chore>>>,
 }
 
 impl Pool {
     pub fn new(program: PathBuf) -> Self {
-        Self { program, idle: Arc::default(), keeper: Mutex::default() }
+        Self { program, idle: Arc::default(), starter: Arc::default(), keeper: Mutex::default() }
     }
 
     pub fn prepare(&self) {
@@ -66,7 +68,11 @@ impl Pool {
         self.start()
     }
 
+    /// On a busy machine each thread on the way must first wait for a core, so the keeper is left out.
     fn start(&self) -> io::Result<Worker> {
+        if let Some(copy) = copy(&mut self.starter.lock()) {
+            return Worker::new(copy);
+        }
         let (reply, started) = mpsc::channel();
         self.order(Chore::Start(reply))?;
         started.recv().map_err(io::Error::other)?
@@ -93,9 +99,10 @@ impl Pool {
             Some(keeper) => keeper,
             none => {
                 let (sender, chores) = mpsc::channel();
-                let (program, idle) = (self.program.clone(), self.idle.clone());
+                let (program, idle, starter) =
+                    (self.program.clone(), self.idle.clone(), self.starter.clone());
                 let thread = thread::Builder::new().name("keeper".into());
-                thread.spawn(move || keep(&program, &idle, &chores))?;
+                thread.spawn(move || keep(&program, &idle, &starter, &chores))?;
                 none.insert(sender)
             }
         };
@@ -103,27 +110,23 @@ impl Pool {
     }
 }
 
-/// A copy of the starter. While there is none, the program is loaded anew.
-fn start(program: &Path, starter: &mut Option<Starter>) -> io::Result<Piped> {
-    match starter.as_mut().map(Starter::worker) {
-        Some(Ok(Some(copy))) => return Ok(copy),
-        Some(Ok(None)) => {}
-        Some(Err(_)) | None => *starter = new_starter(program),
-    }
-    Process::worker(program)
+/// A copy of the starter, if that is ready. One that fails is given up.
+fn copy(starter: &mut Option<Starter>) -> Option<Piped> {
+    starter.as_mut()?.worker().inspect_err(|_| *starter = None).ok()?
 }
 
-fn new_starter(program: &Path) -> Option<Starter> {
-    os::COPIES.then(|| Starter::spawn(program).ok())?
-}
-
-fn keep(program: &Path, idle: &Idle, chores: &Receiver<Chore>) {
-    let mut starter = None;
+fn keep(program: &Path, idle: &Idle, starter: &Mutex<Option<Starter>>, chores: &Receiver<Chore>) {
+    let prepare = || {
+        let mut starter = starter.lock();
+        *starter = starter.take().or_else(|| os::COPIES.then(|| Starter::spawn(program).ok())?);
+    };
     loop {
         match chores.recv_timeout(IDLE_LIFE / 4) {
-            Ok(Chore::Prepare) => starter = starter.or_else(|| new_starter(program)),
+            Ok(Chore::Prepare) => prepare(),
+            // While no starter is ready, the program is loaded anew.
             Ok(Chore::Start(reply)) => {
-                _ = reply.send(start(program, &mut starter).and_then(Worker::new))
+                prepare();
+                _ = reply.send(Process::worker(program).and_then(Worker::new))
             }
             Ok(Chore::End(worker)) => drop(worker),
             Err(RecvTimeoutError::Timeout) => {}
