@@ -57,6 +57,7 @@ impl SegmentStore {
             is_scrub_due,
             is_reread_due,
             is_unread_wanted,
+            sync_gap: Default::default(),
         });
         let (requests, queue) = mpsc::channel(QUEUE);
         let mut writer = Writer {

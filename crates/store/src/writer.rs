@@ -24,7 +24,7 @@ use std::{
     ops::Range,
     pin::pin,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -242,6 +242,7 @@ impl<E: Storage + Clock> Writer<E> {
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
         let (mut batch, mut removed) = (Batch::default(), BTreeSet::new());
         let mut watch = Box::pin(self.files.context.sleep(WATCH_PAUSE));
+        let mut crowded_at = None;
         loop {
             // A store that is never idle must look too.
             if poll_immediate(&mut watch).await.is_some() {
@@ -251,7 +252,16 @@ impl<E: Storage + Clock> Writer<E> {
             let request = match requests.try_recv() {
                 Ok(request) => request,
                 Err(_) if !batch.replies.is_empty() => {
+                    if let Some(rest) = self.rest_after(crowded_at.take()) {
+                        self.files.context.sleep(rest).await;
+                        continue;
+                    }
+                    let (began, is_shared) =
+                        (self.files.context.current(), batch.replies.len() > 1);
+                    let is_synced = batch.sync;
                     self.commit(&mut batch).await;
+                    crowded_at =
+                        (is_synced && (is_shared || !requests.is_empty())).then_some(began);
                     continue;
                 }
                 Err(_) => {
@@ -271,6 +281,12 @@ impl<E: Storage + Clock> Writer<E> {
             self.shared.metrics.queued.set(requests.len() as i64);
             self.serve(request, &mut batch).await;
         }
+    }
+
+    /// What is left of the gap after a sync that began then.
+    fn rest_after(&self, began: Option<SystemTime>) -> Option<Duration> {
+        let gap = self.shared.sync_gap.get()?;
+        gap.checked_sub(self.files.context.current().duration_since(began?).ok()?)
     }
 
     /// Looks for what no request would show. `removed` are the segments that were gone last time.

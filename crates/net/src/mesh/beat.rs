@@ -15,12 +15,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-const BEAT: Duration = Duration::from_millis(25);
+pub const BEAT: Duration = Duration::from_millis(25);
 /// A validator is busy if it sends so many messages that could wait within so many beats.
 const BUSY_MESSAGES: usize = 150;
 const BUSY_BEATS: u32 = 10;
 /// With fewer, a block takes few messages, and one exchange with a peer can be all that it is busy with.
-pub const LEAST_VALIDATORS: usize = 16;
+pub const LEAST_FOR_A_BEAT: usize = 16;
 
 pub fn may_wait(lane: Lane) -> bool {
     matches!(lane, Lane::Duty | Lane::Bulk)

@@ -45,6 +45,30 @@ fn concurrent_puts_share_a_sync_and_show_only_after_it() {
 }
 
 #[test]
+fn spaced_syncs_are_shared_by_a_stream_of_writers_and_never_delay_one_alone() {
+    simulate(|context| async move {
+        let (disk, clock, ms) = (SimDisk::new(0), context.child("disk"), Duration::from_millis);
+        disk.set_sync_latency(move || clock.sleep(ms(3)));
+        let store = open(&context, &disk, 1 << 20).await.unwrap();
+        store.space_syncs(ms(25));
+        let put = async |n, after_ms| {
+            context.sleep(ms(after_ms)).await;
+            let began = context.current();
+            store.put(key(n), value(n, 100), 1).await.unwrap();
+            context.current().duration_since(began).unwrap()
+        };
+        put(0, 0).await;
+        for n in 1..20 {
+            assert!(put(n, 0).await < ms(10));
+        }
+        let before = disk.syncs();
+        let waits = futures::future::join_all((0..500).map(|n| put(n, 2 * n))).await;
+        assert!(waits.iter().all(|it| *it < ms(35)), "{waits:?}");
+        assert!(disk.syncs() - before <= 45, "{}", disk.syncs() - before);
+    });
+}
+
+#[test]
 fn pruning_frees_what_has_expired_and_keeps_what_was_extended() {
     simulate(|context| async move {
         let disk = SimDisk::new(0);
