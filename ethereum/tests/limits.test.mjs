@@ -1,6 +1,7 @@
 // Bad requests get errors, and no transaction stops the chain.
 import assert from "node:assert/strict";
 import fs from "node:fs";
+import { connect } from "node:net";
 import { test } from "node:test";
 import * as viem from "viem";
 import { compile, Devnet, until } from "./harness.mjs";
@@ -60,9 +61,24 @@ test("bad requests", async (t) => {
     for (const [body, code] of cases) assert.equal((await post(body)).error.code, code, body.slice(0, 80));
   });
 
+  // Bug 4601. No socket's buffers hold so much, and this client reads only once it has sent all.
+  await t.test("a request that is too large is heard out, and its refusal says that the connection ends", async () => {
+    const [socket, bytes] = [connect(new URL(net.rpc).port, "127.0.0.1"), 60 << 20];
+    socket.on("error", () => {}).write(`POST / HTTP/1.1\r\nHost: node\r\nContent-Length: ${bytes}\r\n\r\n`);
+    assert.ifError(await new Promise((sent) => socket.write(Buffer.alloc(bytes), sent)));
+    assert.match(Buffer.concat(await socket.toArray()).toString(), /^HTTP\/1.1 413.*connection: close.*-32600/s);
+  });
+
   await t.test("the node listens on one port of loopback, and on nothing else", () => {
     const proc = `/proc/${net.node.pid}`;
-    const own = fs.readdirSync(`${proc}/fd`).map((fd) => /socket:\[(\d+)/.exec(fs.readlinkSync(`${proc}/fd/${fd}`))?.[1]);
+    const inode = (fd) => {
+      try {
+        return /socket:\[(\d+)/.exec(fs.readlinkSync(`${proc}/fd/${fd}`))?.[1];
+      } catch (error) {
+        assert.equal(error.code, "ENOENT"); // It has just been closed.
+      }
+    };
+    const own = fs.readdirSync(`${proc}/fd`).map(inode);
     const rows = (kind) => fs.readFileSync(`${proc}/net/${kind}`, "utf8").split("\n").map((row) => row.trim().split(/\s+/)).filter((row) => row[9] && own.includes(row[9]));
     const listening = [...rows("tcp"), ...rows("tcp6")].filter((row) => row[3] === "0A").map((row) => row[1]);
     assert.deepEqual(listening, [`0100007F:${Number(new URL(net.rpc).port).toString(16).toUpperCase()}`]);

@@ -1,11 +1,12 @@
 //! JSON-RPC 2.0 over HTTP, with WebSocket on the same port.
 
 use super::{Error, Node, Result, doors::Doors, params::Params, socket};
-use axum::extract::{DefaultBodyLimit, State, WebSocketUpgrade, rejection::BytesRejection};
-use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::extract::{State, WebSocketUpgrade};
+use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use axum::{Router, routing::post};
-use bytes::Bytes;
+use axum::{Router, body::Body, routing::post};
+use futures::StreamExt;
 use serde_json::{Value, json};
 use std::{panic::AssertUnwindSafe, sync::Arc};
 use tokio::{net::TcpListener, sync::Semaphore};
@@ -14,33 +15,46 @@ use tokio::{net::TcpListener, sync::Semaphore};
 const MAX_REQUEST_BYTES: usize = 5 << 20;
 const MAX_BATCH: usize = 1000;
 pub const MAX_ANSWER_BYTES: usize = 25 << 20;
+/// So much of a request that is too large is read and dropped. To hang up on a client that is still
+/// sending can lose the refusal, or the request that it sends next.
+const MOST_DROPPED_BYTES: usize = 64 << 20;
 /// Each takes a thread.
 static WORKING: Semaphore = Semaphore::const_new(64);
 
 pub async fn serve(listener: TcpListener, node: Arc<Node>) -> anyhow::Result<()> {
     let routes = Router::new()
         .route("/", post(over_http).get(upgrade))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         // The node holds no key, so any page may ask it.
         .layer(tower_http::cors::CorsLayer::permissive());
     Ok(axum::serve(Doors::new(listener), routes.with_state(node)).await?)
 }
 
-async fn over_http(
-    State(node): State<Arc<Node>>,
-    body: std::result::Result<Bytes, BytesRejection>,
-) -> Response {
-    let (status, text) = match body {
-        Ok(body) if is_one_send(&body) && node.standing.was_ever_current() => {
-            (StatusCode::OK, node.respond(&body).unwrap_or_default())
-        }
-        Ok(body) => (StatusCode::OK, work(move || node.respond(&body)).await.unwrap_or_default()),
-        Err(refusal) => {
-            let error = Error::new(Error::INVALID_REQUEST, refusal.body_text());
-            (refusal.status(), reply(&Value::Null, Err(error)))
+async fn over_http(State(node): State<Arc<Node>>, body: Body) -> Response {
+    let text = match receive(body).await {
+        Ok(body) if is_one_send(&body) && node.standing.was_ever_current() => node.respond(&body),
+        Ok(body) => work(move || node.respond(&body)).await,
+        Err((status, why)) => {
+            let text = reply(&Value::Null, Err(Error::new(Error::INVALID_REQUEST, why)));
+            let headers = [(CONTENT_TYPE, "application/json"), (CONNECTION, "close")];
+            return (status, headers, text).into_response();
         }
     };
-    (status, [(CONTENT_TYPE, "application/json")], text).into_response()
+    ([(CONTENT_TYPE, "application/json")], text.unwrap_or_default()).into_response()
+}
+
+async fn receive(body: Body) -> std::result::Result<Vec<u8>, (StatusCode, &'static str)> {
+    let (mut pieces, mut kept, mut bytes) = (body.into_data_stream(), Vec::new(), 0);
+    while bytes <= MOST_DROPPED_BYTES
+        && let Some(piece) = pieces.next().await
+    {
+        let piece = piece.map_err(|_| (StatusCode::BAD_REQUEST, "the request broke off"))?;
+        bytes += piece.len();
+        if bytes <= MAX_REQUEST_BYTES {
+            kept.extend_from_slice(&piece);
+        }
+    }
+    let too_large = (StatusCode::PAYLOAD_TOO_LARGE, "a request may have at most 5 MiB");
+    (bytes <= MAX_REQUEST_BYTES).then_some(kept).ok_or(too_large)
 }
 
 /// Most requests are, and checking one takes less than handing it to another thread.
