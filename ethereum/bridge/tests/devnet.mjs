@@ -2,8 +2,11 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
+import net from "node:net";
 import os from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -15,6 +18,25 @@ export async function until(what, look) {
     if (found) return found;
   }
   assert.fail(`never came about: ${what}`);
+}
+
+/**
+ * The system may give a released port to the next who asks, so this one is below its range and the devnets'.
+ * `fetch` refuses some ports below 7,000. The UDP twin is held to keep others off the port.
+ */
+export function freePort() {
+  return until("a free port", async () => {
+    const port = randomInt(7500, 9200);
+    try {
+      await once(dgram.createSocket("udp4").bind(port, "127.0.0.1").unref(), "listening");
+      const server = net.createServer().listen(port, "127.0.0.1");
+      await once(server, "listening");
+      await once(server.close(), "close");
+      return port;
+    } catch {
+      return null;
+    }
+  });
 }
 
 /** Its details, its folder, and `run` for further programs. All of them end with the test. */

@@ -2,27 +2,17 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { once } from "node:events";
 import fs from "node:fs";
-import net from "node:net";
 import { dirname, resolve } from "node:path";
 import { test } from "node:test";
 import { readGenesis } from "../../../verifiers/js/src/index.mjs";
 import { read } from "../src/contracts.mjs";
 import { Bridge } from "../src/verifier.mjs";
 import { artifacts, client, refuses } from "./chain.mjs";
-import { LATTICE, startDevnet, until } from "./devnet.mjs";
+import { freePort, LATTICE, startDevnet, until } from "./devnet.mjs";
 
 const RULES = new URL("any.wat", import.meta.url).pathname;
 const lattice = (...words) => execFileSync(LATTICE, words, { encoding: "utf8", stdio: "pipe" }).trim();
-
-async function freePort() {
-  const server = net.createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
-}
 
 async function text(url, options) {
   const answer = await fetch(url, options);
