@@ -77,7 +77,8 @@ def main(url, chain, count):
     for _ in range(int(count)):
         bundle = f"a note from {time.time()}".encode()
         # Naming the parent is what makes a repeated post harmless.
-        parent = gateway.call("post_block", bundle, name=chain, parent=parent)["id"]
+        # The early answer rests on the gateway's disk alone, so a real producer keeps the bundle until it is final.
+        parent = gateway.call("post_block", bundle, name=chain, parent=parent, wait="received")["id"]
         blocks.append(parent)
     for block in blocks:
         while (status := gateway.call("block", id=block, wait_ms=30_000))["waiting_for"]:

@@ -147,7 +147,7 @@ test("with a gateway that misleads it", async (t) => {
       deaf ||= holds(body, raw);
       if (!deaf) return pass();
       if (path.includes("/prepare")) return [200, body];
-      return path.includes("/blocks?") ? [200, JSON.stringify({ id: /head=(\w+)/.exec(path)[1], stage: "received" })] : problem(503, "unavailable");
+      return path.includes("/blocks?") ? [202, JSON.stringify({ id: /head=(\w+)/.exec(path)[1], stage: "received" })] : problem(503, "unavailable");
     };
     const hash = await net.ask("eth_sendRawTransaction", raw);
     const doomed = await until("a receipt", () => net.ask("eth_getTransactionReceipt", hash));
@@ -215,7 +215,7 @@ test("a producer that forges the state is caught, and its lying backers are disa
     await until("the liar's start", async () => (await fetch(`${validator.api}/readyz`)).ok);
   }
   const head = viem.keccak256(header);
-  const posted = await (await fetch(`${chain}/blocks?parent=${held.parent}&head=${head.slice(2)}`, { method: "POST", body: bundle })).json();
+  const posted = await (await fetch(`${chain}/blocks?wait=received&parent=${held.parent}&head=${head.slice(2)}`, { method: "POST", body: bundle })).json();
   const witness = net.relay.validators.find((_, number) => !liars.includes(number));
   const ask = async (path) => (await fetch(`${witness.api}/v1/${path}`)).json();
   await until("the verdict", async () => (await ask(`blocks/${posted.id}`)).stage === "invalid");

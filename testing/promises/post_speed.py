@@ -59,7 +59,7 @@ def play(net: Net, seconds: float, query: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--query", default="", help="more for each post, such as current=false")
+    parser.add_argument("--query", default="", help="more for each post, such as current=false or wait=stored")
     args = parser.parse_args()
     net = Net(new_folder(), "post_speed")
     try:

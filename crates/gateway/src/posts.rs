@@ -185,6 +185,12 @@ impl Gateway {
         tokio::time::timeout(RIVAL_TIME, end).await.ok().flatten().unwrap_or(problem)
     }
 
+    /// Whether a post may get 200 for it. That must outlive this disk.
+    pub(crate) fn is_as_far_as(&self, block: &BlockStatus, stage: Stage) -> bool {
+        block.stage >= stage
+            && (block.stage >= Stage::Saved || !self.state.borrow().core.needs_this_disk(block.id))
+    }
+
     /// The status of an accepted block once it has come so far, or cannot for now.
     pub(crate) async fn reached(
         &self,
@@ -192,8 +198,14 @@ impl Gateway {
         stage: Stage,
         limit: Duration,
     ) -> BlockStatus {
+        let is_short = |state: &State| {
+            state.awaits(block.id, stage)
+                || stage < Stage::Saved
+                    && state.awaits(block.id, Stage::Saved)
+                    && state.core.needs_this_disk(block.id)
+        };
         tokio::select! {
-            _ = self.until(limit, |state| !state.awaits(block.id, stage)) => {}
+            _ = self.until(limit, |state| !is_short(state)) => {}
             () = self.obstructed(block.number) => {}
         }
         let later = self

@@ -38,6 +38,8 @@ use utoipa::{
 const START_TIME: Duration = Duration::from_secs(5);
 /// How long a post waits to hear that an outage is over.
 const LOOK_TIME: Duration = Duration::from_millis(500);
+/// No longer than a post can be held for other reasons, so that its team hears the id before it hangs up.
+const STORED_WAIT_MS: u64 = 20_000;
 const DEFAULT_WAIT_MS: u64 = 60_000;
 const LONGEST_WAIT_MS: u64 = 600_000;
 
@@ -98,9 +100,12 @@ async fn guard(
     Ok(next.run(request).await)
 }
 
-#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Awaited {
+    Received,
+    #[default]
+    Stored,
     Saved,
     Final,
 }
@@ -110,9 +115,13 @@ enum Awaited {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct Options {
-    /// Answer only when the block has come this far.
+    /// Answer with 200 once the block has come this far. By default `stored`: validators hold it and its
+    /// ancestors. `received` is answered with 202, as soon as it is on the gateway's disk.
+    // `received` saves the wait for validators, so one poster can have many blocks on their way. It is not
+    // the default because its block is lost with that disk. Use it where the team keeps its bundles until
+    // they are final. See `journal/decisions/gateway/what-200-means.md`.
     wait: Option<Awaited>,
-    /// Give up waiting, with 202, after this long. By default a minute.
+    /// Give up waiting, with 202, after this long. By default 20 s for `stored`, and else a minute.
     wait_ms: Option<u64>,
     /// Give a final block's status its first finality proof, of either kind, as the member `proof`.
     // It saves a request for each block. It is off because it doubles the answer's length. Turn it on
@@ -152,14 +161,14 @@ struct Answer {
     proof: Option<AnyProof>,
 }
 
-/// Hands in a block. It is on the gateway's disk before the answer.
+/// Hands in a block.
 #[utoipa::path(post, path = "/v1/chains/{name}/blocks",
     params(("name" = ChainName, Path), Options),
     request_body(description = "The bundle", content = Binary,
         content_type = "application/octet-stream"),
     responses(
-        (status = 200, description = "Accepted, and as far as was waited for", body = Answer),
-        (status = 202, description = "Accepted, but the wait ran out", body = Answer)))]
+        (status = 200, description = "Stored, and as far as was waited for", body = Answer),
+        (status = 202, description = "On the gateway's disk, and on its way", body = Answer)))]
 async fn post_block(
     State(gateway): State<Arc<Gateway>>,
     Path(name): Path<ChainName>,
@@ -179,8 +188,8 @@ async fn post_block(
     if bytes.is_empty() {
         return Err(Code::EmptyBundle.because("the body is the bundle, and may not be empty"));
     }
-    let limit_ms = options.wait.map_or(0, |_| options.wait_ms.unwrap_or(DEFAULT_WAIT_MS));
-    let (hold_ms, upload) = (limit_ms.min(LONGEST_WAIT_MS), Arc::new(upload));
+    let (awaited, hold_ms) = options.awaited().unzip();
+    let (hold_ms, upload) = (hold_ms.unwrap_or(0), Arc::new(upload));
     let end = Instant::now() + Duration::from_millis(hold_ms);
     let enter = async {
         let (parent, wishes) = (options.parent, options.wishes());
@@ -199,7 +208,7 @@ async fn post_block(
     let reply = reply.await;
     let gateway = gateway.newest();
     let answer = gateway.accepted(&post, reply).await;
-    let asked = match options.wait.filter(|_| post.mail.is_some() && answer.is_ok()) {
+    let asked = match awaited.filter(|_| post.mail.is_some() && answer.is_ok()) {
         Some(_) => Asked::in_bundle(post.bundle.bytes().clone()).await,
         None => None,
     };
@@ -212,15 +221,15 @@ async fn post_block(
             return Err(waiting.hold(gateway.outwait_rival(post, no.clone())).await.unwrap_or(no));
         }
     };
-    let awaited = options.wait.map_or(Stage::Received, Stage::from);
-    if status.stage < awaited {
+    if let Some(awaited) = awaited.filter(|it| !gateway.is_as_far_as(&status, *it)) {
         // The block is accepted, so whatever cuts the wait short, the answer is its status.
         let reached =
             gateway.reached(&status, awaited, end.saturating_duration_since(Instant::now()));
         status = waiting.hold(reached).await.unwrap_or(status);
     }
     let status = gateway.verdict(&post, asked, gateway.with_quick_proof(status)).await?;
-    let code = if status.stage < awaited { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let is_confirmed = awaited.is_some_and(|it| gateway.is_as_far_as(&status, it));
+    let code = if is_confirmed { StatusCode::OK } else { StatusCode::ACCEPTED };
     let proof = if options.proof {
         waiting.hold(gateway.proof_for(&status)).await.ok().flatten()
     } else {
@@ -229,16 +238,18 @@ async fn post_block(
     Ok((code, Json(Answer { status: gateway.with_place_in_queue(status), proof })))
 }
 
-impl From<Awaited> for Stage {
-    fn from(awaited: Awaited) -> Self {
-        match awaited {
-            Awaited::Saved => Self::Saved,
-            Awaited::Final => Self::Final,
-        }
-    }
-}
-
 impl Options {
+    /// The stage that gets 200, and how long to wait for it.
+    fn awaited(&self) -> Option<(Stage, u64)> {
+        let (stage, usual_ms) = match self.wait.unwrap_or_default() {
+            Awaited::Received => return None,
+            Awaited::Stored => (Stage::Backed, STORED_WAIT_MS),
+            Awaited::Saved => (Stage::Saved, DEFAULT_WAIT_MS),
+            Awaited::Final => (Stage::Final, DEFAULT_WAIT_MS),
+        };
+        Some((stage, self.wait_ms.unwrap_or(usual_ms).min(LONGEST_WAIT_MS)))
+    }
+
     fn wishes(&self) -> Wishes {
         let (rules, cpu_ms) = (self.rules.and_then(Wanted::hash), self.cpu_ms.map(u32::from));
         Wishes { head: self.head, rules, cpu_ms, parts: self.parts.unwrap_or_default() }

@@ -35,7 +35,7 @@ async function text(url, options) {
 function proofs(gateway, apis) {
   return until("a block with a quick proof", async () => {
     try {
-      const block = JSON.parse(await text(`${gateway}/v1/chains/notes/blocks`, { method: "POST", body: `${Date.now()}` }));
+      const block = JSON.parse(await text(`${gateway}/v1/chains/notes/blocks?wait=received`, { method: "POST", body: `${Date.now()}` }));
       const quick = await Promise.any(apis.map((api) => text(`${api}/v1/blocks/${block.id}/quick-proof?wait_ms=5000`)));
       return { block, quick, ruled: await text(`${gateway}/v1/chains/notes/final/${block.number}?wait_ms=20000`) };
     } catch {

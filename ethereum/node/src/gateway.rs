@@ -148,7 +148,8 @@ impl Gateway {
             self.path.request(Method::POST, &route).map(|request| request.query(&rules))
         };
         let bundle = wait(send(step("prepare")?.body(post.body.clone())))?;
-        let block = step("blocks")?.query(&[("head", format!("{head:x}"))]);
+        // The block is on our own disk until it is final, and its child must not wait for validators.
+        let block = step("blocks")?.query(&[("head", &*format!("{head:x}")), ("wait", "received")]);
         let block = block.query(&[("cpu_ms", cpu_ms)]).body(bundle);
         Ok(serde_json::from_slice(&wait(send(block))?)?)
     }

@@ -127,7 +127,7 @@ pub fn posts_repeat_safely_and_never_fork(net: &Devnet, chain: &str) {
     let child = send(&format!("parent={}", text(&wrong["id"])), "child");
     assert_eq!(ended(gateway, &wrong)["stage"], "refused");
     match child.status {
-        200 => assert_eq!(ended(gateway, &child.json())["stage"], "orphaned"),
+        202 => assert_eq!(ended(gateway, &child.json())["stage"], "orphaned"),
         _ => drop(child.problem(422, "the parent is refused")),
     }
     let next = send("wait=saved", "another").json();

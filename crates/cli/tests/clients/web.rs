@@ -13,6 +13,8 @@ use std::{
 
 pub const ZEROS: &str = "0000000000000000000000000000000000000000000000000000000000000000";
 
+const EARLY: &str = "wait=received";
+
 pub fn http() -> &'static Client {
     static CLIENT: LazyLock<Client> = LazyLock::new(|| {
         Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(FOR_EVER).build().unwrap()
@@ -24,12 +26,14 @@ pub struct Answer {
     pub status: u16,
     pub headers: HeaderMap,
     pub body: Vec<u8>,
+    /// The status that says that it has what it asked for.
+    success: u16,
 }
 
 impl Answer {
     #[track_caller]
     pub fn bytes(self) -> Vec<u8> {
-        assert_eq!(self.status, 200, "{}", String::from_utf8_lossy(&self.body));
+        assert_eq!(self.status, self.success, "{}", String::from_utf8_lossy(&self.body));
         self.body
     }
 
@@ -56,7 +60,9 @@ impl Answer {
 pub fn attempt(request: RequestBuilder) -> Option<Answer> {
     let response = request.send().ok()?;
     let (status, headers) = (response.status().as_u16(), response.headers().clone());
-    Some(Answer { status, headers, body: response.bytes().ok()?.into() })
+    let is_early = response.url().query().is_some_and(|it| it.contains(EARLY));
+    let success = if is_early { 202 } else { 200 };
+    Some(Answer { status, headers, success, body: response.bytes().ok()?.into() })
 }
 
 /// Asks again for as long as the server says to, as a loaded machine may make it.
@@ -71,8 +77,10 @@ pub fn get(server: &str, path: &str) -> Answer {
     patiently(http().get(format!("{server}{path}")))
 }
 
+/// Unless it names a wait, it asks for the early answer, so that a test meets the block on its way.
 pub fn posting(gateway: &str, chain: &str, query: &str, bundle: &[u8]) -> RequestBuilder {
-    http().post(format!("{gateway}/v1/chains/{chain}/blocks?{query}")).body(bundle.to_vec())
+    let wait = if query.contains("wait") { "" } else { EARLY };
+    http().post(format!("{gateway}/v1/chains/{chain}/blocks?{query}&{wait}")).body(bundle.to_vec())
 }
 
 pub fn post(gateway: &str, chain: &str, query: &str, bundle: &[u8]) -> Answer {

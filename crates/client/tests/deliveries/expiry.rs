@@ -87,7 +87,7 @@ impl Gateway {
     }
 
     async fn post_with(&self, query: &str) -> BlockStatus {
-        let url = format!("{}/chains/chain-0/blocks?{query}", self.url);
+        let url = format!("{}/chains/chain-0/blocks?wait=received&{query}", self.url);
         loop {
             let answer = Self::http().post(&url).body(BODY).send().await.unwrap();
             if answer.status() != 503 {

@@ -41,7 +41,7 @@ async fn a_refusal_of_the_signer_frees_the_parent_and_claims_nothing() {
     validators.script(|_, _| None);
     validators.chain.lock().included = tip(&blocks[1]);
     let on_top = format!("parent={}", id(&blocks[1]));
-    until(async || (gateway.post(&on_top, "three").await.0 == 200).then_some(())).await;
+    until(async || (gateway.post(&on_top, "three").await.0 == 202).then_some(())).await;
 }
 
 /// The liars answer at once, and the honest are too busy to give the proof.
@@ -253,7 +253,7 @@ async fn a_parent_that_may_still_win_is_not_called_wrong() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
     for bundle in ["one", "two"] {
-        assert_eq!(gateway.patiently("", bundle).await.0, 200);
+        assert_eq!(gateway.patiently("", bundle).await.0, 202);
     }
     let rival = draft(&validators, validators.chain.lock().included, 8);
     let query = format!("parent={}", rival.id());

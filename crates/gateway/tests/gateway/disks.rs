@@ -10,7 +10,7 @@ use tokio::time::timeout;
 async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
     let validators = Validators::start(4).await;
     let (gateway, query) = (validators.gateway().await, format!("parent={ZEROS}"));
-    assert_eq!(gateway.patiently(&query, "doomed").await.0, 200);
+    assert_eq!(gateway.patiently(&query, "doomed").await.0, 202);
     let dead = gateway.data.path().join("log");
     follow(&dead);
     set_fault(&dead, Some(Fault::Full));
@@ -34,7 +34,7 @@ async fn posts_get_a_clear_error_while_a_full_disk_holds_up_a_burial() {
 
     validators.script(|_, _| None);
     set_fault(&dead, None);
-    assert_eq!(gateway.patiently(&query, "another").await.0, 200);
+    assert_eq!(gateway.patiently(&query, "another").await.0, 202);
 }
 
 /// A balancer sends no more posts once it is not ready, so it must find out by itself.
@@ -83,7 +83,7 @@ async fn a_block_that_a_restart_may_find_is_not_called_untaken() {
     assert_eq!(status, 500, "{body}");
     assert_eq!(gateway.post(&query, "another").await.0, 503, "nothing of this one was written");
     set_fault(&queue, None);
-    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
+    assert_eq!(gateway.patiently(&query, "one").await.0, 202);
 }
 
 #[tokio::test]
@@ -121,7 +121,7 @@ async fn a_repeat_does_not_confirm_a_file_whose_name_is_not_synced() {
         assert_eq!(status, 500, "{body}");
     }
     set_fault(&queue, None);
-    assert_eq!(gateway.patiently(&query, "one").await.0, 200);
+    assert_eq!(gateway.patiently(&query, "one").await.0, 202);
 }
 
 /// Bug 195.
@@ -166,5 +166,5 @@ async fn final_blocks_that_stay_in_the_queue_hold_posts_back() {
         .script(|_, path| no(Code::Expired).filter(|_| matches!(path, ["chains", _, "final", _])));
     let next =
         until(async || Some(gateway.patiently("", "a").await).filter(|it| it.0 != 429)).await;
-    assert_eq!((next.0, &next.1["number"]), (200, &serde_json::json!(129)));
+    assert_eq!((next.0, &next.1["number"]), (202, &serde_json::json!(129)));
 }

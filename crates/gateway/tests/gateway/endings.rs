@@ -71,7 +71,7 @@ async fn a_block_that_its_backers_find_too_slow_is_dropped_and_frees_its_parent(
         until(async || (gateway.get(&path).await.1["stage"] == "dropped").then_some(())).await;
     }
     let (status, light) = gateway.patiently("", "light").await;
-    assert_eq!((status, light["number"].as_u64()), (200, Some(1)));
+    assert_eq!((status, light["number"].as_u64()), (202, Some(1)));
 }
 
 /// Bug 1626. Its disk may be old, so it offers the block again. Nothing may rest on that.
@@ -85,7 +85,7 @@ async fn a_restart_builds_nothing_on_a_block_that_was_too_slow() {
         validators
             .script(move |at, path| if path == ["hand-in"] { no(code) } else { usual(at, path) });
     };
-    until(async || (gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await.0 == 200).then_some(())).await;
+    until(async || (gateway.post_as_is("", "\0\0\0\0\0\0\0\0").await.0 == 202).then_some(())).await;
     backers_say(Code::TooSlow);
     let path = format!("/v1/blocks/{}?hint=true", slow.id());
     until(async || (gateway.get(&path).await.1["stage"] == "dropped").then_some(())).await;

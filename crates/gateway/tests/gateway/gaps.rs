@@ -121,7 +121,7 @@ async fn of_two_files_with_one_number_the_saved_one_goes_on_and_the_other_is_kep
         let drafts = bundles.map(|bundle| draft(&validators, origin, bundle.len()));
         for (bundle, draft) in bundles.iter().zip(&drafts) {
             let gateway = validators.gateway().await;
-            until(async || (gateway.post_as_is("", bundle).await.0 == 200).then_some(())).await;
+            until(async || (gateway.post_as_is("", bundle).await.0 == 202).then_some(())).await;
             copy_file(&gateway, draft.id(), disk.path());
         }
         validators.script(holding(drafts.to_vec(), 0, None));
@@ -184,7 +184,7 @@ async fn a_damaged_last_block_keeps_its_place_from_a_post_that_names_its_parent(
     let gateway = validators.gateway_on(disk, None).await;
     waits_for_damaged(&gateway, "", &blocks[2]).await;
     let (status, _) = gateway.post(&format!("parent={}", id(&blocks[1])), "another").await;
-    assert_ne!(status, 200, "another block has its place");
+    assert_ne!(status, 202, "another block has its place");
 }
 
 #[tokio::test]
@@ -199,7 +199,7 @@ async fn only_a_force_of_its_own_number_gives_a_damaged_block_up_and_that_outlas
     waits_for_damaged(&gateway, &parent, &blocks[1]).await;
     let forced = validators.gateway_on(copy_of(&gateway), Some(2)).await;
     let (status, another) = forced.patiently(&parent, "another").await;
-    assert_eq!(status, 200, "{another}");
+    assert_eq!(status, 202, "{another}");
     let restarted = validators.gateway_on(copy_of(&forced), None).await;
     assert_eq!(restarted.patiently("", "next").await.1["parent"], another["id"]);
 }

@@ -99,7 +99,7 @@ async fn room(interval_ms: u32, burst: u32) -> usize {
     validators.chain.lock().allowance.interval_ms = interval_ms;
     validators.chain.lock().burst = burst;
     let (gateway, mut taken) = (validators.gateway().await, 0);
-    while gateway.patiently("", "block").await.0 == 200 {
+    while gateway.patiently("", "block").await.0 == 202 {
         taken += 1;
     }
     assert_eq!(gateway.patiently("", "block").await.0, 429);

@@ -88,7 +88,7 @@ async fn a_dropped_block_that_is_held_under_a_producers_key_is_taken_up() {
 async fn no_disk_signs_a_sibling_of_a_saved_block_that_a_retired_key_signed_first() {
     let validators = Validators::start(4).await;
     let earlier = validators.gateway().await;
-    assert_eq!(post_first(&earlier).await.0, 200);
+    assert_eq!(post_first(&earlier).await.0, 202);
     let (before, (_gateway, after)) = (copy_of(&earlier), dropped(&validators).await);
     let saved = by_another_key(&validators, first_block(&validators));
     let usual = holding(vec![saved.clone()], 2, None);
@@ -138,7 +138,7 @@ async fn a_retired_keys_block_is_not_signed_anew_against_the_chains_terms() {
 async fn a_backup_hides_no_death() {
     let validators = Validators::start(4).await;
     let (block, earlier) = (first_block(&validators), validators.gateway().await);
-    assert_eq!(post_first(&earlier).await.0, 200);
+    assert_eq!(post_first(&earlier).await.0, 202);
     let (backup, (_gateway, disk)) = (copy_of(&earlier), dropped(&validators).await);
     let mut cp = std::process::Command::new("cp");
     assert!(cp.arg("-a").arg(backup.path().join(".")).arg(disk.path()).status().unwrap().success());
@@ -179,7 +179,7 @@ async fn a_block_whose_new_signature_liars_have_withheld_is_not_called_stored() 
     {
         answer_with(header, votes);
         let gateway = validators.gateway().await;
-        assert_eq!(post_first(&gateway).await.0, 200);
+        assert_eq!(post_first(&gateway).await.0, 202);
         assert_eq!(is_stored(&gateway, if is_true { 60_000 } else { 3000 }).await, is_true);
     }
 }

@@ -76,7 +76,7 @@ async fn old_terms_refuse_no_post() {
     assert_eq!(gateway.patiently("", "one").await.0, 403);
     change_unseen(&validators, |chain| (chain.suspended, chain.registrar_sequence) = (false, 1));
     let (status, body) = gateway.patiently("", "one").await;
-    assert_eq!(status, 200, "{body}");
+    assert_eq!(status, 202, "{body}");
 }
 
 #[tokio::test]
@@ -87,7 +87,7 @@ async fn an_old_tip_takes_no_post() {
         until(async || (gateway.get("/readyz").await.0 == 200).then_some(())).await;
         change_unseen(&validators, |chain| chain.included = FIRST);
         let (status, body) = gateway.post(&format!("parent={ZEROS}"), "a sibling").await;
-        assert_ne!(status, 200, "{body}");
+        assert_ne!(status, 202, "{body}");
         assert_eq!(gateway.patiently("", "next").await.1["parent"], FIRST.id.to_string());
     }
 }
@@ -129,7 +129,7 @@ async fn posts_in_a_row_need_fewer_rounds_than_there_are_posts() {
 async fn posts_share_rounds(query: &str) {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
-    assert_eq!(gateway.patiently("", "first").await.0, 200);
+    assert_eq!(gateway.patiently("", "first").await.0, 202);
     // Hints then pass the script by, so it counts only the questions that a quorum must answer.
     change_unseen(&validators, |_| ());
     let questions = Arc::new(AtomicUsize::new(0));
@@ -140,7 +140,7 @@ async fn posts_share_rounds(query: &str) {
     });
     let bundles = ["a", "b", "c", "d", "e", "f", "g", "h"];
     for bundle in bundles {
-        assert_eq!(gateway.patiently(query, bundle).await.0, 200);
+        assert_eq!(gateway.patiently(query, bundle).await.0, 202);
     }
     let rounds = questions.load(Relaxed) / (validators.set.thresholds().faulty() + 1);
     assert!(rounds < bundles.len(), "each post waited for a round of its own");
@@ -214,7 +214,7 @@ async fn an_old_tip_takes_no_post_behind_a_queued_block() {
     for (pause_ms, query) in [(1100, ""), (0, "current=true"), (0, "")] {
         let validators = Validators::start(4).await;
         let gateway = validators.gateway().await;
-        assert_eq!(gateway.patiently("", "own").await.0, 200);
+        assert_eq!(gateway.patiently("", "own").await.0, 202);
         let child = Tip { number: 2, ..FIRST };
         change_unseen(&validators, |chain| chain.included = child);
         tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
@@ -227,7 +227,7 @@ async fn an_old_tip_takes_no_post_behind_a_queued_block() {
 async fn a_post_that_comes_when_it_is_expected_needs_a_look_too() {
     let validators = Validators::start(4).await;
     let gateway = validators.gateway().await;
-    assert_eq!(gateway.patiently("", "first").await.0, 200);
+    assert_eq!(gateway.patiently("", "first").await.0, 202);
     change_unseen(&validators, |_| ());
     tokio::time::sleep(std::time::Duration::from_millis(5900)).await;
     validators.script(|_, path| no(Code::Busy).filter(|_| is_look(path)));

@@ -62,7 +62,7 @@ async fn a_refusal_by_new_limits_frees_no_body_that_another_gateway_has() {
     assert_eq!(gist(standby.patiently(&query, "12345678").await), json!([413, "too-large", null]));
     // The team keeps its parent, and puts a smaller block there.
     let old = format!("{query}&rules={}", header_of(&own).rules);
-    assert_eq!(standby.patiently(&old, "smaller").await.0, 200);
+    assert_eq!(standby.patiently(&old, "smaller").await.0, 202);
     finalize(&validators, header_of(&own));
     let smaller = standby.patiently(&query, "smaller").await;
     assert_eq!(gist(smaller), json!([409, "wrong-parent", own["id"]]));

@@ -132,7 +132,7 @@ async fn a_held_block_that_has_lapsed_leaves_its_parent_free() {
     });
     let (status, body) =
         validators.gateway().await.patiently(&format!("parent={ZEROS}"), "light").await;
-    assert_eq!(status, 200, "{body}");
+    assert_eq!(status, 202, "{body}");
 }
 
 /// Nobody lies. The network stalls as the rebuild begins, and stays so for 35 s.
@@ -191,9 +191,9 @@ async fn a_half_spread_block_does_not_hold_a_gateway_up() {
     let usual = holding(vec![draft(&validators, origin, 8)], 3, Some(Code::Unavailable));
     validators.script(move |at, path| if at == 0 { no(Code::NotSynced) } else { usual(at, path) });
     let gateway = validators.gateway().await;
-    let is_decided = |it: &Answer| it.0 == 200 || it.1.to_string().contains("to be rebuilt");
+    let is_decided = |it: &Answer| it.0 == 202 || it.1.to_string().contains("to be rebuilt");
     let answer = until(async || Some(gateway.post("", "next").await).filter(is_decided)).await;
-    assert_eq!(answer.0, 200, "it is held up");
+    assert_eq!(answer.0, 202, "it is held up");
 }
 
 #[tokio::test]

@@ -45,7 +45,7 @@ async fn it_does_not_call_a_chain_suspended_that_has_been_resumed() {
     let (status, body) = gateway.post("", "one").await;
     assert_eq!(status, 503, "{body}");
     validators.script(|_, _| None);
-    assert_eq!(gateway.patiently("", "one").await.0, 200);
+    assert_eq!(gateway.patiently("", "one").await.0, 202);
 }
 
 #[tokio::test]

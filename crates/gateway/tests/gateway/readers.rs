@@ -27,12 +27,12 @@ async fn readers_share_their_questions_and_hold_up_no_post() {
         matches!(path, ["chains", _]).then(|| count.fetch_add(1, Relaxed))?;
         Some(Body::from_stream(futures::stream::once(late)).into_response())
     });
-    assert_eq!(gateway.patiently("", "first").await.0, 200);
+    assert_eq!(gateway.patiently("", "first").await.0, 202);
     let post = async {
         let all_wait = format!("http_seats_taken{{of=\"waits\"}} {READERS}");
         let metrics = || gateway.http.get(format!("{}/metrics", gateway.url)).send();
         until(async || metrics().await.ok()?.text().await.ok()?.find(&all_wait)).await;
-        assert_eq!(gateway.post("", "second").await.0, 200);
+        assert_eq!(gateway.post("", "second").await.0, 202);
         release.send_replace(true);
     };
     let reads = join_all((0..READERS).map(|_| gateway.get("/v1/chains/chain-0")));

@@ -27,18 +27,18 @@ async fn a_restarted_gateway_knows_a_repeat_before_it_knows_its_tip() {
     let gateway = validators.gateway_on(copy, None).await;
 
     let (status, body) = gateway.post(&query, "one").await;
-    assert_eq!((status, &body["id"]), (200, &block["id"]), "{body}");
+    assert_eq!((status, &body["id"]), (202, &block["id"]), "{body}");
     assert_eq!(gateway.post(&query, "two").await.0, 500);
     fs::remove_file(file_of(gateway.data.path(), &block["id"])).unwrap();
-    assert_eq!(gateway.post(&query, "one").await.0, 200);
+    assert_eq!(gateway.post(&query, "one").await.0, 202);
     let file = fs::read(file_of(gateway.data.path(), &block["id"])).unwrap();
-    assert!(file.starts_with(b"one"), "200 says that it is on disk");
+    assert!(file.starts_with(b"one"), "202 says that it is on disk");
 }
 
 /// Begins more uploads than there is room for, and ends none. Gives the first answer's status.
 async fn crowd(url: &str, query: &str) -> String {
     let head = format!(
-        "POST /v1/chains/chain-0/blocks?{query} HTTP/1.1\r\nhost: gateway\r\n\
+        "POST /v1/chains/chain-0/blocks?{query}&wait=received HTTP/1.1\r\nhost: gateway\r\n\
          content-length: {USUAL_BUNDLE_BYTES}\r\n\r\n"
     );
     let request = [head.as_bytes(), &vec![0; USUAL_BUNDLE_BYTES as usize - 1]].concat();
@@ -84,7 +84,7 @@ async fn a_repeat_of_either_of_two_queued_siblings_is_known() {
     }
     validators.script(|_, _| no(Code::Busy));
     let gateway = validators.gateway_on(copy, None).await;
-    for (bundle, status) in [("one", 200), ("two", 200), ("three", 500)] {
+    for (bundle, status) in [("one", 202), ("two", 202), ("three", 500)] {
         assert_eq!(gateway.post(&query, bundle).await.0, status, "{bundle}");
     }
 }
@@ -104,7 +104,7 @@ async fn a_short_outage_leaves_the_repeat_of_a_final_block_in_no_doubt() {
     };
     let query = format!("parent={ZEROS}");
     let ((status, body), ()) = tokio::join!(gateway.post(&query, "a"), recovery);
-    assert_eq!((status, &body["id"]), (200, &serde_json::json!(proofs[0].ruling.block)), "{body}");
+    assert_eq!((status, &body["id"]), (202, &serde_json::json!(proofs[0].ruling.block)), "{body}");
 }
 
 /// Bug 1013.
@@ -142,7 +142,7 @@ async fn a_body_that_is_stored_on_its_parents_twin_is_not_refused() {
     let query = format!("parent={}", twin["id"].as_str().unwrap());
     assert_eq!(standby.patiently(&query, "12345678").await.0, 413);
     let (status, body) = standby.post_as_is(&query, "\0\0\0\0\0\0\0\0").await;
-    assert_eq!((status, &body["number"]), (200, &2.into()), "{body}");
+    assert_eq!((status, &body["number"]), (202, &2.into()), "{body}");
 }
 
 /// Bug 1859.

@@ -11,6 +11,9 @@ use lattice_client::{
     wire::{BlockStatus, HandInStep, Stage},
 };
 use lattice_protocol::Entry;
+use serde_json::json;
+use std::{pin::pin, time::Duration};
+use tokio::time::timeout;
 
 const BUNDLE: &str = "\0\0\0\0\0\0\0\0";
 
@@ -46,7 +49,7 @@ async fn a_stored_block_is_called_saved_only_once_it_is_included() {
     let (gateway, both) = (validators.gateway().await, siblings(&validators));
     let events = format!("{}/v1/chains/chain-0/events?stages=true", gateway.url);
     let mut events = gateway.http.get(events).send().await.unwrap();
-    assert_eq!(post(&gateway, "").await.0, 200);
+    assert_eq!(post(&gateway, "").await.0, 202);
     store(&validators, &both, 1);
     let read = format!("/v1/blocks/{}?until=backed&wait_ms=60000", both[0].id());
     let (_, status) = gateway.get(&read).await;
@@ -64,13 +67,30 @@ async fn a_stored_block_is_called_saved_only_once_it_is_included() {
     assert_eq!(names, ["received", "backed", "saved", "included"]);
 }
 
+/// Bug 4002.
+#[tokio::test]
+async fn a_post_gets_200_only_once_its_block_is_stored() {
+    let validators = Validators::start(4).await;
+    let (gateway, both) = (validators.gateway().await, siblings(&validators));
+    let said = |(code, block): Answer| json!([code, block["id"], block["stored"]]);
+    for wait in ["wait_ms=300", "wait=stored&wait_ms=0", "wait=received"] {
+        assert_eq!(said(post(&gateway, wait).await), json!([202, both[0].id(), false]), "{wait}");
+    }
+    let query = format!("parent={ZEROS}");
+    let mut plain = pin!(gateway.post_plainly(&query, BUNDLE));
+    assert!(timeout(Duration::from_millis(300), &mut plain).await.is_err(), "it has not waited");
+    store(&validators, &both, 0);
+    assert_eq!(said(plain.await), json!([200, both[0].id(), true]));
+    assert_eq!(said(post(&gateway, "wait=received").await), json!([202, both[0].id(), true]));
+}
+
 /// The disk has a block and its child queued. A run on another disk had the sibling saved.
 #[tokio::test]
 async fn nothing_is_built_on_a_queued_block_whose_sibling_is_saved() {
     for size in [4, 5] {
         let validators = Validators::start(size).await;
         let (earlier, both) = (validators.gateway().await, siblings(&validators));
-        assert_eq!(post(&earlier, "").await.0, 200);
+        assert_eq!(post(&earlier, "").await.0, 202);
         let child = earlier.patiently("", "child").await.1["id"].as_str().unwrap().to_owned();
         let (disk, [own, saved]) = (copy_of(&earlier), &both);
         store(&validators, &both, 1);

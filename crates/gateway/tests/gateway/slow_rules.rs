@@ -29,10 +29,10 @@ async fn rules_that_are_slow_to_come_hold_up_no_other_post_and_are_not_given_up(
         body["detail"].to_string().contains("still fetching").then_some(())
     })
     .await;
-    assert_eq!(gateway.patiently("", "another").await.0, 200);
+    assert_eq!(gateway.patiently("", "another").await.0, 202);
     assert!(release.receiver_count() > 0, "the fetch has ended");
     release.send_replace(true);
     let (status, body) =
         until(async || Some(headless().await).filter(|answer| answer.0 != 503)).await;
-    assert_eq!(status, 200, "{body}");
+    assert_eq!(status, 202, "{body}");
 }

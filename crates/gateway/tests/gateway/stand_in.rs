@@ -294,7 +294,13 @@ impl Gateway {
         self.post_as_is(&format!("head={ZEROS}&{query}"), bundle).await
     }
 
+    /// These validators seldom store a block, so a post that names no wait asks for the early answer.
     pub async fn post_as_is(&self, query: &str, bundle: &'static str) -> Answer {
+        let wait = if query.contains("wait") { "" } else { "wait=received" };
+        self.post_plainly(&format!("{query}&{wait}"), bundle).await
+    }
+
+    pub async fn post_plainly(&self, query: &str, bundle: &'static str) -> Answer {
         let url = format!("{}/v1/chains/chain-0/blocks?{query}", self.url);
         let answer = send(self.http.post(url).body(bundle)).await;
         // A panic gives 500 too, and must not pass for a doubt.

@@ -43,7 +43,7 @@ async fn a_late_block_is_taken_up_when_a_post_names_it() {
     let (validators, gateway, block) = started().await;
     validators.script(holding(vec![block.clone()], 0, None));
     let (status, body) = gateway.patiently(&format!("parent={}", block.id()), "next").await;
-    assert_eq!(status, 200, "{body}");
+    assert_eq!(status, 202, "{body}");
 }
 
 #[tokio::test]

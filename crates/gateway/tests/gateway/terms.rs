@@ -18,7 +18,7 @@ async fn posts_under_the_next_terms_are_answered_once_the_first_is_included() {
     cut_to_seven_bytes(&validators, 64);
     let (gateway, old) = (validators.gateway().await, validators.chain.lock().schedule[0].hash);
     let (status, queued) = gateway.patiently(&format!("rules={old}"), "12345678").await;
-    assert_eq!((status, &queued["header"]["rules"]), (200, &serde_json::json!(old)));
+    assert_eq!((status, &queued["header"]["rules"]), (202, &serde_json::json!(old)));
 
     let query = format!("parent={}", queued["id"].as_str().unwrap());
     for _ in ["the post", "its repeat"] {
@@ -41,7 +41,7 @@ async fn posts_under_the_next_terms_are_answered_once_the_first_is_included() {
         chain.included = header.tip();
         (chain.schedule[0].last_number, chain.schedule[1].from_number) = (Some(1), 2);
     }
-    assert_eq!(gateway.post(&query, "first").await.0, 200);
+    assert_eq!(gateway.post(&query, "first").await.0, 202);
     assert_eq!(gateway.post("", "third").await.1["number"], 4);
 }
 

@@ -92,12 +92,12 @@ async fn a_repeat_on_a_twins_old_id_is_not_called_untaken() {
     let query = format!("current=true&parent={}", own[0].ruling.block);
     stage_after(&gateway, &own[0], "received").await;
     let (status, block) = gateway.patiently(&query, "b").await;
-    assert_eq!((status, &block["header"]["line"]), (200, &json!(own[1].header.line)));
+    assert_eq!((status, &block["header"]["line"]), (202, &json!(own[1].header.line)));
     validators.script(|_, path| no(Code::NotSynced).filter(|_| is_look(path)));
     let (status, body) = gateway.post(&query, "b").await;
     assert_eq!(
         json!([status, body["header"]["line"], body["at_least"]]),
-        json!([200, own[1].header.line, true])
+        json!([202, own[1].header.line, true])
     );
     assert_eq!(gateway.post(&query, "d").await.0, 500);
 }

@@ -133,3 +133,26 @@ fn a_stored_block_says_that_its_chain_is_suspended() {
     let status = bench.status(&block);
     assert!(status.stored && status.waiting_for.unwrap().contains("suspended"));
 }
+
+/// Bug 4002.
+#[test]
+fn a_stored_block_needs_the_disk_until_its_ancestors_are_stored() {
+    let mut bench = Bench::new();
+    let blocks = bench.queue(["a", "b", "c", "d"]);
+    bench.run(50);
+    let needy = |bench: &Bench| blocks.each_ref().map(|it| bench.core.needs_this_disk(it.id()));
+    let store = |bench: &mut Bench, at: usize| {
+        let call = *bench.calls.iter().find(|it| it.block == blocks[at].id()).unwrap();
+        bench.handle(Event::Called(call, Outcome::Saved(bench.net.candidate(blocks[at].clone()))));
+        bench.run(50);
+        assert!(bench.status(&blocks[at]).stored);
+    };
+    store(&mut bench, 1);
+    store(&mut bench, 3);
+    assert_eq!(needy(&bench), [true; 4]);
+    store(&mut bench, 0);
+    assert_eq!(needy(&bench), [false, false, true, true]);
+    bench.include(&blocks[2]);
+    bench.run(100);
+    assert_eq!(needy(&bench), [false; 4]);
+}

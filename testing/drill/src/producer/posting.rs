@@ -53,8 +53,8 @@ impl Poster {
     async fn post(&self, parent: BlockId, Work { bundle, head }: &Work) -> BlockId {
         let (url, chain) = (&self.url, &self.producer.toy().name);
         let parts = self.producer.plan().kind.part_count();
-        let url =
-            format!("{url}/v1/chains/{chain}/blocks?parent={parent}&head={head}&parts={parts}");
+        let query = format!("wait=received&parent={parent}&head={head}&parts={parts}");
+        let url = format!("{url}/v1/chains/{chain}/blocks?{query}");
         let request = || self.http().post(&url).body(bundle.clone());
         insist(request, |body| Ok(serde_json::from_slice::<BlockStatus>(&body)?.id)).await
     }

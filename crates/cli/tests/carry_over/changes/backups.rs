@@ -31,11 +31,12 @@ impl<'a> Shop<'a> {
         let mut gateway = self.start(genesis);
         for _ in 0..count {
             let parent = self.ids.last().cloned().unwrap_or("0".repeat(64));
-            let url = format!("http://{}/v1/chains/busy/blocks?parent={parent}", self.at);
+            let url =
+                format!("http://{}/v1/chains/busy/blocks?parent={parent}&wait=received", self.at);
             let attempt = || post(&url, format!("payment {}", self.ids.len()));
             let decided = || attempt().filter(|it| ![429, 500, 503].contains(&it.0));
             let (code, status) = eventually("the post is decided", decided);
-            assert_eq!(code, 200, "{status}");
+            assert_eq!(code, 202, "{status}");
             self.ids.push(status["id"].as_str().unwrap().into());
         }
         gateway.terminate();

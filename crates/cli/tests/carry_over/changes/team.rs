@@ -53,10 +53,11 @@ impl<'a> Team<'a> {
 
     fn post(&self, number: usize, wait: &str) -> Option<Value> {
         let parent = number.checked_sub(2).map_or("0".repeat(64), |at| self.ids[at].clone());
-        let url = format!("{}/v1/chains/busy/blocks?parent={parent}{wait}", self.url);
+        let url = format!("{}/v1/chains/busy/blocks?parent={parent}&wait={wait}", self.url);
         let (status, body) = post(&url, format!("bundle {number}"))?;
-        assert!([200, 429, 500, 503].contains(&status), "block {number}: {body}");
-        (status == 200).then_some(body)
+        let success = if wait == "received" { 202 } else { 200 };
+        assert!([success, 429, 500, 503].contains(&status), "block {number}: {body}");
+        (status == success).then_some(body)
     }
 
     pub fn post_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
@@ -66,7 +67,7 @@ impl<'a> Team<'a> {
             if status
                 .and_then(|it| it["queue"]["blocks"].as_u64())
                 .is_some_and(|blocks| blocks < AHEAD)
-                && let Some(block) = self.post(self.ids.len() + 1, "")
+                && let Some(block) = self.post(self.ids.len() + 1, "received")
             {
                 self.ids.push(block["id"].as_str().unwrap().into());
             }
@@ -99,7 +100,7 @@ impl<'a> Team<'a> {
         while !self.is_in(epoch) {
             let mut posts = 0;
             self.post_until(|_| (posts += 1, posts > AHEAD).1);
-            let waited = self.post(self.ids.len(), "&wait=final");
+            let waited = self.post(self.ids.len(), "final");
             assert!(waited.iter().all(|block| block["stage"] == "final"), "{waited:?}");
         }
         "asleep"
@@ -127,7 +128,7 @@ impl<'a> Team<'a> {
             assert_eq!((&status["stage"], &status["number"]), (&"final".into(), &number.into()));
             let now = status["id"].as_str().unwrap();
             assert_eq!(status["replaces"].as_str(), (now != id).then_some(id));
-            assert_eq!(eventually("a repeat", || self.post(number, ""))["id"], now);
+            assert_eq!(eventually("a repeat", || self.post(number, "stored"))["id"], now);
             for server in [&self.url, validator] {
                 let bundle = site.answer(&format!("{server}/v1/blocks/{now}/bundle"));
                 assert_eq!(bundle, (200, format!("bundle {number}")), "{server}");
@@ -185,7 +186,10 @@ impl<'a> Team<'a> {
             assert!(code == 410 || status.contains(r#""stage":"final""#), "{status}");
             let is_found = status.contains("replaces") && number < self.ids.len();
             if is_found {
-                assert_eq!(eventually("a repeat", || self.post(number + 1, ""))["stage"], "final");
+                assert_eq!(
+                    eventually("a repeat", || self.post(number + 1, "received"))["stage"],
+                    "final"
+                );
             }
             is_found
         });
