@@ -1,6 +1,6 @@
 # Bug 4580: a post is told to wait for a rival that its gateway has lost
 
-The landing check found it on 1780e3c0, by seed 167895113419610, which that tree's hash drew. The same seed fails on 709a48af. It was not shown on real processes.
+**Fixed.** The landing check found it on 1780e3c0, by seed 167895113419610, which that tree's hash drew. The same seed fails on 709a48af. It was not shown on real processes.
 
 **How it showed.** A gateway queued block 1 for a poster that never asks again. The disk then rotted, so the gateway waited for that block to be posted again. The standby's key was no producer's. Two teams posted their own block 1 on the same parent for two minutes, and always got 503 `contested`: "post this again on the same parent". The chain never moved. Nothing that had got 200 was lost.
 

@@ -17,7 +17,7 @@ def lasting(ms: int) -> bytes:
     return b"N" + ms.to_bytes(4, "little")
 
 
-@case("long", open_bug=4540)
+@case("long")
 def a_repeats_time_is_kept(net: Net) -> bool:
     shop, tip = slow_shop(net)
     block = queue(shop, tip["id"], lasting(10_000), "")
@@ -29,7 +29,7 @@ def a_repeats_time_is_kept(net: Net) -> bool:
     return bool(end["stage"] != "final" or end["header"]["mail"]["time_ms"] == time_ms)
 
 
-@case("long", open_bug=4541)
+@case("long")
 def a_standby_keeps_what_states_nothing(net: Net) -> bool:
     shop, tip = slow_shop(net)
     assert net.until_stored(shop.gateway, queue(shop, tip["id"], lasting(15_000), ""))
@@ -42,7 +42,7 @@ def a_standby_keeps_what_states_nothing(net: Net) -> bool:
     return bool(end_of(shop, block)["stage"] == "final")
 
 
-@case("long", open_bug=4542)
+@case("long")
 def an_archive_knows_a_first_id(net: Net) -> bool:
     begin(net, 86400)
     shop = Chain(net, "a", "", "--burst", 1, "--cpu-ms", 200, "--fuel", 10**7, every_ms=3_600_000)
@@ -59,7 +59,7 @@ def an_archive_knows_a_first_id(net: Net) -> bool:
     return shop.call(f"/v1/blocks/{first}").status == 200
 
 
-@case("long", open_bug=4543)
+@case("long")
 def damage_brings_no_sender_back(net: Net) -> bool:
     begin(net, 86400)
     shop, spam = Chain(net, "shop", "bank,spam"), Chain(net, "spam", "")
@@ -80,7 +80,7 @@ def damage_brings_no_sender_back(net: Net) -> bool:
     return not takes_spam()
 
 
-@case("long", open_bug=4544)
+@case("long")
 def a_second_gateway_calls_a_ruled_body_final(net: Net) -> bool:
     """It is a race, which shows in about one post of fifty."""
     begin(net, 86400)

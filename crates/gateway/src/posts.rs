@@ -25,10 +25,10 @@ const RIVAL_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) type Room = Box<dyn Any + Send + Sync>;
 
-/// The question where the body of `post` would go. It holds no bundle.
+/// The question where the body of `post` would go. It holds no bundle, and states nothing.
 pub(crate) fn trial(post: &Post) -> Post {
-    let bundle = Bundle::new(Bytes::new());
-    Post { bundle, purpose: Purpose::Trial, needs_room: false, began: None, ..post.clone() }
+    let (bundle, stated) = (Bundle::new(Bytes::new()), Default::default());
+    Post { bundle, stated, purpose: Purpose::Trial, needs_room: false, began: None, ..post.clone() }
 }
 
 pub(crate) fn lost_to(winner: &Header) -> Problem {
@@ -63,8 +63,17 @@ impl Gateway {
         reply: Result<Reply, Problem>,
     ) -> Result<Reply, Problem> {
         match (reply, post.parent) {
-            (Err(gone), Some(parent)) if gone.code == Code::Expired => {
-                let found = self.by_history(self.heir_of(parent), post).await;
+            (Err(gone), Some(parent))
+                if matches!(gone.code, Code::Expired | Code::UnknownParent) =>
+            {
+                let found = async {
+                    let id = self.heir_of(parent);
+                    match self.kept_twin_of(id).await? {
+                        None if gone.code == Code::UnknownParent => Ok(None),
+                        twin => self.by_history(twin.unwrap_or(id), post).await,
+                    }
+                };
+                let found = found.await;
                 let passing = |why: Problem| match why.code.is_passing() {
                     true if !post.purpose.is_trial() => {
                         in_doubt(&why.detail, parent).retry_in(1000)

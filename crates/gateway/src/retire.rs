@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lattice_client::{blocking, describes};
 use lattice_http::wire::{BlockStatus, Stage};
 use lattice_producer::{Key, PostId, Signed};
-use lattice_protocol::Header;
+use lattice_protocol::{BlockId, Digest, Header};
 use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -121,13 +121,35 @@ impl Gateway {
                 if headers.contains(&end.header) && end.stage == Stage::Final {
                     headers = vec![end.header.clone()];
                 } else if headers.is_empty() {
-                    headers.push(signed.header);
+                    headers.push(signed.header.clone());
                 }
                 self.preserve(headers, bundle.bytes(), &end).await;
             }
         }
+        self.keep_earlier_ids(signed.bundle, &end).await;
         self.remove_queued(key).await;
         Ok(())
+    }
+
+    /// Those that this bundle has had, if its post is final under another.
+    async fn keep_earlier_ids(&self, bundle: Digest, end: &BlockStatus) {
+        let Some(archive) = self.archive.clone().filter(|_| end.stage == Stage::Final) else {
+            return;
+        };
+        let is_earlier = |(id, it): &(BlockId, &Signed)| {
+            it.bundle == bundle && it.header.line == end.header.line && *id != end.id
+        };
+        let headers = {
+            let core = &self.state.borrow().core;
+            let earlier = core.blocks_at(end.number).filter(is_earlier);
+            Vec::from_iter(earlier.map(|it| it.1.header.clone()))
+        };
+        if !headers.is_empty() {
+            self.insist((archive, headers), |_, (archive, headers)| {
+                headers.iter().try_for_each(|header| archive.put_twin(header))
+            })
+            .await;
+        }
     }
 
     /// Keeps what a block that may be final leaves behind. Its `bundle` has had these `headers`.
@@ -168,7 +190,6 @@ impl Gateway {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::Digest;
     use lattice_relay::testing::{Net, chain};
 
     #[test]

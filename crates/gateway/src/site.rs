@@ -33,6 +33,28 @@ fn unless_replaced(denial: Problem, id: BlockId, present: BlockId) -> Problem {
 /// The answers of whichever gateway is the newest. An earlier id stands for its twin's.
 pub(super) struct Newest(pub Arc<Gateway>);
 
+impl Newest {
+    /// What `read` says of a block, by any id that it has had. Only the archive knows those for good.
+    async fn by_any_id<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        id: BlockId,
+        read: impl Fn(Arc<Gateway>, BlockId) -> F,
+    ) -> Result<T, Problem> {
+        match self.0.across(|it| read(it, id)).await {
+            Err(no) if is_about_an_id(&no) => {
+                let twin = self.0.newest().kept_twin_of(self.0.heir_of(id)).await?.ok_or(no)?;
+                self.0.across(|it| read(it, twin)).await
+            }
+            answer => answer,
+        }
+    }
+}
+
+/// Whether the block may still be known under another id.
+fn is_about_an_id(denial: &Problem) -> bool {
+    matches!(denial.code, Code::UnknownBlock | Code::NoRecord | Code::Expired)
+}
+
 #[async_trait]
 impl Reads for Newest {
     async fn block(
@@ -42,7 +64,7 @@ impl Reads for Newest {
         wait: Duration,
         hint: Hint,
     ) -> Result<BlockStatus, Problem> {
-        let read = |it: Arc<Gateway>| async move {
+        let read = |it: Arc<Gateway>, id| async move {
             let (id, as_final) = (it.present_id(id), |it| BlockStatus::new(&it, Stage::Final));
             let kept = || it.kept_header_of(id).map_ok(|header| header.map(as_final));
             let (found, told) = (kept().await, it.block(id, until, wait, hint));
@@ -59,25 +81,30 @@ impl Reads for Newest {
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
             )
         };
-        Ok(as_asked(self.0.across(read).await?, id))
+        Ok(as_asked(self.by_any_id(id, read).await?, id))
     }
 
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
         let read = |it: Arc<Gateway>| async move {
             let id = it.id_for_bundle(id);
             let (kept, told) = (|| it.kept_bundle(id), it.bundle(id, caller));
-            let read = it.kept_or_told(Subject::Block(id), kept, told).await;
-            read.map_err(|no| unless_replaced(no, id, it.present_id(id)))
+            match (it.kept_or_told(Subject::Block(id), kept, told).await, it.present_id(id)) {
+                (Err(no), present) if present == id && is_about_an_id(&no) => {
+                    let twin = it.kept_twin_of(id).await?;
+                    Err(unless_replaced(no, id, twin.unwrap_or(id)))
+                }
+                (read, present) => read.map_err(|no| unless_replaced(no, id, present)),
+            }
         };
         self.0.across(read).await
     }
 
     async fn ruling(&self, id: BlockId, wait: Duration) -> Result<Proof, Problem> {
-        let read = |it: Arc<Gateway>| async move {
+        let read = |it: Arc<Gateway>, id| async move {
             let id = it.present_id(id);
             it.kept_or_told(Subject::Block(id), || it.kept_proof(id), it.ruling(id, wait)).await
         };
-        self.0.across(read).await
+        self.by_any_id(id, read).await
     }
 
     async fn quick_proof(&self, subject: Subject<'_>) -> QuickProof {

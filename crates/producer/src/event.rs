@@ -9,7 +9,7 @@ use crate::{
     view::{Moment, Proven},
 };
 use lattice_http::{Problem, wire::BlockStatus};
-use lattice_mail::Opened;
+use lattice_mail::{Leeway, Opened};
 use lattice_protocol::{
     BlockId, Digest, Head, Header, Mail, PartCount, Proof, RulesInfo, SignedHeader, Tip,
     ValidatorIndex,
@@ -29,6 +29,7 @@ pub struct Post {
     /// Any id that the parent has had. Without one, it goes on top of the queue.
     pub parent: Option<BlockId>,
     pub wishes: Wishes,
+    pub stated: Stated,
     /// Whether it must go by all that was final when it arrived.
     pub is_current: bool,
     /// It gets the newest rules, even if only older ones give its head.
@@ -42,6 +43,19 @@ pub struct Post {
     pub needs_room: bool,
     /// The same for [`Job::Vet`].
     pub needs_vetting: bool,
+}
+
+/// What a team has not left to the gateway of its body's envelope.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stated {
+    pub time: bool,
+    pub take: bool,
+}
+
+impl From<Leeway> for Stated {
+    fn from(Leeway { time, take }: Leeway) -> Self {
+        Self { time: !time, take: !take }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,13 +90,15 @@ impl Post {
     /// Its bytes alone decide whether it has an envelope. If the rules did, one bundle could get two
     /// lines across an upgrade, and be called lost where it is final.
     pub fn new(bundle: Bundle, parent: Option<BlockId>) -> Self {
-        let mail = Opened::new(bundle.bytes()).ok().map(|it| Box::new(it.mail()));
+        let opened = Opened::new(bundle.bytes()).ok();
+        let mail = opened.as_ref().map(|it| Box::new(it.mail()));
         Self {
             body: mail.as_ref().map_or(bundle.hash(), |mail| mail.body),
             mail,
             bundle,
             parent,
             wishes: Wishes::default(),
+            stated: opened.map(|it| it.envelope.leeway.into()).unwrap_or_default(),
             is_current: true,
             wants_newest: false,
             began: None,
@@ -225,6 +241,8 @@ pub struct Renewal {
     pub rules: Digest,
     /// The one that its team has stated.
     pub head: Option<Head>,
+    /// By repeats, whatever its envelope says.
+    pub stated: Stated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

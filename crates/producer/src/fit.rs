@@ -9,7 +9,7 @@ use crate::{
     event::{Answer, Ask, Job, Output, Renewal},
     path::Parent,
     queue::Entry,
-    record::{Bundle, Cause, PostId, Record, Signed},
+    record::{Bundle, Cause, PostId, Record, Signed, Wishes},
     sign::Draft,
     terms,
     timing::Declared,
@@ -92,8 +92,7 @@ impl Producer {
         parent: Parent,
     ) -> Option<Result<(Signed, Bundle), Problem>> {
         let entry = self.queue.get(post)?;
-        let mut block = entry.newest().clone();
-        block.signed.wishes.head = entry.stated_head();
+        let block = entry.newest().clone();
         let Signed { turn, header, module, wishes, .. } = &block.signed;
         let terms = match terms::instead(&proven.chain, parent, header, *module, wishes) {
             Ok(terms) => terms,
@@ -112,19 +111,21 @@ impl Producer {
             parent: parent.tip,
             terms,
             bundle: bundle.clone(),
-            wishes: *wishes,
+            wishes: Wishes { head: self.queue.kept_head(post), ..*wishes },
             head: is_same_run.then_some(header.head),
             declared: whole.or(as_before).unwrap_or(Declared::Measured),
             mail: header.mail.clone(),
         };
+        // A head that is only guessed must not come to count as stated.
+        let as_posted = |(signed, bundle)| (Signed { wishes: *wishes, ..signed }, bundle);
         if self.has_a_fit_envelope(parent, &block.signed) {
             match self.sign(proven, draft.clone())? {
                 Err(why) if header.mail.is_some() && !why.code.is_passing() => {}
-                signed => return Some(signed.map(|it| (it, bundle))),
+                signed => return Some(signed.map(|it| as_posted((it, bundle)))),
             }
         }
         let declared = whole.unwrap_or(self.declared(proven, *wishes, &terms));
-        self.prepare_again(proven, Draft { declared, ..draft })
+        Some(self.prepare_again(proven, Draft { declared, ..draft })?.map(as_posted))
     }
 
     /// It begins a new turn, since all blocks of one turn share their bundle.
@@ -135,7 +136,8 @@ impl Producer {
     ) -> Option<Result<(Signed, Bundle), Problem>> {
         let (bundle, rules, head) = (old.bundle.clone(), old.terms.hash, old.wishes.head);
         let (number, Tip { id: parent, head: parent_head, .. }) = (old.post.number, old.parent);
-        let renewal = Renewal { bundle, number, parent, parent_head, rules, head };
+        let stated = self.queue.stated(old.post);
+        let renewal = Renewal { bundle, number, parent, parent_head, rules, head, stated };
         let (bundle, mail, head) = match self.jobs.want(Job::Prepare(renewal))? {
             Ok(Output::Prepared(bundle, mail, head)) => (bundle, Some(mail), Some(head)),
             Ok(_) => panic!("the edge has given the output of another job"),

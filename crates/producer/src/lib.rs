@@ -28,12 +28,12 @@ mod wants;
 
 pub use admit::{disk_fails, failed, in_doubt};
 pub use event::{
-    Action, Answer, Ask, Event, Job, Output, Place, Post, Purpose, Renewal, Run, Ticket,
+    Action, Answer, Ask, Event, Job, Output, Place, Post, Purpose, Renewal, Run, Stated, Ticket,
 };
 pub use facts::Listed;
 pub use log::{Batch, Synced};
 pub use queue::Receipt;
-pub use record::{Bundle, Cause, Key, LOG_VERSION, PostId, Record, Signed, Wishes};
+pub use record::{Bundle, Cause, Key, LOG_VERSION, PostId, Record, Signed, Wish, Wishes};
 pub use terms::chosen;
 pub use view::{Moment, Proven, begins_a_line};
 
@@ -237,6 +237,7 @@ impl Producer {
                 self.queue.add_block(Block { id, signed, written });
             }
             Record::Dropped { post, turn, cause } => self.queue.add_drop(post, turn, cause),
+            Record::Wished { post, turn, wish } => self.queue.add_wish(post, turn, wish, written),
             Record::Final(proof) => self.view.add_proof(proof),
             Record::Quick(proof) => {
                 self.view.add_quick(proof.header.clone());

@@ -107,6 +107,18 @@ pub struct Wishes {
     pub parts: PartCount,
 }
 
+/// What is learned of a team's wishes once its body is queued. It limits the body's later envelopes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Wish {
+    Time,
+    Take,
+    Head(Head),
+    /// The block has come from validators, and its team may have stated this at another gateway.
+    PerhapsHead(Head),
+    /// Its team has then posted it here without a head.
+    AnyHead,
+}
+
 /// A block was made for a post. The signature is left out, so that a new key can take the queue over.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Signed {
@@ -174,6 +186,12 @@ pub enum Record {
     Mail(Fact),
     /// Its team may have been told that the block is final.
     Quick(QuickProof),
+    /// It holds from this turn until the post is dropped.
+    Wished {
+        post: PostId,
+        turn: u64,
+        wish: Wish,
+    },
 }
 
 const BUNDLE: u8 = 0;
@@ -235,6 +253,7 @@ impl Record {
             Self::Lacks(key) => Key::new(5, key.number(), key),
             Self::GivenUp(key) => Key::new(6, key.number(), key),
             Self::Quick(proof) => Key::new(7, proof.header.number, &()),
+            Self::Wished { post, turn, wish } => Key::new(8, post.number, &(post, turn, wish)),
             Self::Mail(fact) => fact.key(),
         }
     }
@@ -246,7 +265,9 @@ impl Record {
             Self::Signed(Signed { header, .. }) | Self::Final(Proof { header, .. }) => {
                 header.number.saturating_add(REMEMBERED)
             }
-            Self::Dropped { post, .. } => post.number.saturating_add(REMEMBERED),
+            Self::Dropped { post, .. } | Self::Wished { post, .. } => {
+                post.number.saturating_add(REMEMBERED)
+            }
             Self::Recovered { .. } => u64::MAX,
             Self::Lacks(key) | Self::GivenUp(key) => key.number().saturating_add(REMEMBERED),
             Self::Quick(proof) => proof.header.number.saturating_add(REMEMBERED),

@@ -21,10 +21,13 @@ fn age_of(old: &Envelope, time_ms: u64) -> Age {
 impl Gateway {
     /// It changes as little as it can, since the team may count on the head that it was told.
     pub(crate) async fn prepare_again(&self, renewal: Renewal) -> Result<Output, Problem> {
-        let Renewal { bundle, number, parent, parent_head, rules, head } = renewal;
-        let (old, bytes) = (bundle.bytes(), bundle.bytes().clone());
-        let Opened { envelope, body, .. } =
+        let Renewal { bundle, number, parent, parent_head, rules, head, stated } = renewal;
+        let bytes = bundle.bytes().clone();
+        let Opened { mut envelope, body, .. } =
             blocking(move || Opened::new(&bytes)).await.map_err(wrong)?;
+        envelope.leeway.time &= !stated.time;
+        envelope.leeway.take &= !stated.take;
+        let old = envelope.before(&body);
         let chain = self.terms().await.map_err(passing)?;
         let terms = chosen(chain.choices(number), Some(rules)).map_err(passing)?;
         let (rules, mailbox, now_ms) = tokio::try_join!(
@@ -55,7 +58,7 @@ impl Gateway {
                 self.enclose((number, terms), block, offer, age_of(&envelope, time_ms)).await
             };
             match attempt.await {
-                Ok(made) if made.bundle == old => {}
+                Ok(made) if made.bundle == old || made.bundle == bundle.bytes() => {}
                 Err(no) if no.code.is_passing() || no.code == Code::Internal => why = passing(no),
                 Ok(made) if head.is_none_or(|it| it == made.head) => {
                     return Ok(self.output_of(made).await);

@@ -66,6 +66,12 @@ pub(super) struct Options {
     current: Option<bool>,
 }
 
+impl Options {
+    fn leeway(&self) -> Leeway {
+        Leeway { time: self.time_ms.is_none(), take: self.take.is_none() }
+    }
+}
+
 /// Who says that a new envelope is too old.
 #[derive(Clone, Copy)]
 pub(super) enum Age {
@@ -128,7 +134,8 @@ pub(super) async fn prepare(
         let bundle = Bundle::new(body);
         Post { body: bundle.hash(), mail: None, ..Post::new(bundle, parent) }
     });
-    let post = Post { purpose: Purpose::Trial, is_current, began, ..post.await };
+    let stated = options.leeway().into();
+    let post = Post { purpose: Purpose::Trial, is_current, began, stated, ..post.await };
     let make = gateway.across(|gateway| {
         let (options, post) = (options.clone(), post.clone());
         Box::pin(async move { gateway.make(options, post, caller).await })
@@ -243,7 +250,7 @@ impl Gateway {
         if time_ms < mailbox.time_ms.max(1) {
             return Err(wrong(lattice_mail::Flaw::TimeFalls(mailbox.time_ms.max(1))));
         }
-        let leeway = Leeway { time: options.time_ms.is_none(), take: options.take.is_none() };
+        let leeway = options.leeway();
         let offer = match options.take {
             Some(take) => Err(self.take(take, &mailbox).await?),
             None => Ok(self.offer(terms, &mailbox).await),

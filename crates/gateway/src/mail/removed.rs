@@ -16,6 +16,11 @@ pub(super) struct Removed {
 }
 
 impl Removed {
+    /// In place of a damaged file. Any chain may have been a sender, so only the present ones are offered.
+    pub fn unknown() -> Self {
+        Self { had_all: true, ..Self::default() }
+    }
+
     pub fn has(&self, from: &ChainName) -> bool {
         self.chains.contains(from)
     }
@@ -52,6 +57,22 @@ impl Gateway {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 4543.
+    #[test]
+    fn a_damaged_file_leaves_out_all_but_the_present_senders() {
+        let data = tempfile::tempdir().unwrap();
+        let store = super::super::store::Store::in_directory(data.path());
+        let waiting = ["bank", "spam"].map(|it| it.parse::<ChainName>().unwrap());
+        let left_out = || {
+            let removed = store.removed().after(&"bank".parse().unwrap(), waiting.iter());
+            waiting.each_ref().map(|it| removed.has(it))
+        };
+        assert_eq!(left_out(), [false, false], "without a file, they were imported");
+        std::fs::create_dir(data.path().join("mail")).unwrap();
+        std::fs::write(data.path().join("mail/senders"), "junk").unwrap();
+        assert_eq!(left_out(), [false, true]);
+    }
 
     /// Bug 4037.
     #[test]

@@ -229,7 +229,11 @@ impl Store {
     }
 
     pub fn removed(&self) -> Removed {
-        if_readable(&self.root.join("senders")).unwrap_or_default()
+        let path = self.root.join("senders");
+        let is_absent = || matches!(path.try_exists(), Ok(false));
+        if_readable(&path)
+            .or_else(|| is_absent().then(Removed::default))
+            .unwrap_or_else(Removed::unknown)
     }
 
     /// A gateway that has never had senders needs no file.

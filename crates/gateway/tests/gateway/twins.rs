@@ -1,7 +1,7 @@
 //! A queue whose posts were repeated elsewhere with another stated time, and are final under other ids.
 
 use crate::{
-    archives::{expect_all_bundles, keep_only, three_blocks},
+    archives::{expect_all_bundles, keep_only, settles_with, three_blocks},
     stand_in::{Gateway, PRODUCER, Validators, is_look, no, until},
 };
 use axum::{Json, response::IntoResponse};
@@ -9,6 +9,8 @@ use lattice_client::{Client, Code, Draft};
 use lattice_protocol::{BlockId, Entry, Header, Proof, SignedHeader, SigningKey};
 use lattice_relay::testing::chain;
 use serde_json::{Value, json};
+use std::fs;
+use tempfile::tempdir;
 
 pub fn twins_of(validators: &Validators, own: &[Proof]) -> Vec<Proof> {
     let (mut net, mut twins) = (validators.net(), Vec::<Proof>::new());
@@ -82,6 +84,34 @@ async fn an_archive_has_its_own_bundles_under_their_twins_ids() {
     let (validators, gateway, _archive, own) = three_blocks().await;
     keep_only(&validators, &twins_of(&validators, &own));
     expect_all_bundles(&gateway).await;
+}
+
+/// Bug 4542. A new disk remembers as little as one that is 512 blocks further.
+#[tokio::test]
+async fn an_archive_knows_the_earlier_ids_of_its_final_blocks() {
+    let (validators, first, archive, own) = three_blocks().await;
+    let twins = twins_of(&validators, &own);
+    keep_only(&validators, &twins);
+    settles_with(&first, 0).await;
+    let queue = first.data.path().join("queue");
+    until(async || fs::read_dir(&queue).ok()?.next().is_none().then_some(())).await;
+    finalize_only(&validators, &twins[2]);
+    let copy = tempdir().unwrap();
+    std::os::unix::fs::symlink(archive.path(), copy.path().join("import")).unwrap();
+    let later = validators.gateway_with(tempdir().unwrap(), None, Some(copy.path().into())).await;
+    let (old, new) = (own[0].ruling.block, twins[0].ruling.block);
+    let read = async |part| {
+        let path = format!("/v1/blocks/{old}{part}");
+        until(async || Some(later.get(&path).await).filter(|it| it.0 != 503)).await
+    };
+    let (status, proof) = (read("").await.1, read("/proof").await.1);
+    assert_eq!(
+        json!([status["stage"], status["id"], status["replaces"]]),
+        json!(["final", new, old])
+    );
+    assert_eq!(proof, json!(twins[0]));
+    let repeat = later.patiently(&format!("parent={old}"), "b").await.1;
+    assert_eq!(json!([repeat["stage"], repeat["id"]]), json!(["final", twins[1].ruling.block]));
 }
 
 /// Bug 1168.

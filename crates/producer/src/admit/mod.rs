@@ -153,12 +153,21 @@ impl Producer {
     fn decide(&mut self, arrival: &mut Arrival, has_turn: bool) -> Option<Action> {
         let (ticket, is_trial) = (arrival.ticket, arrival.post.purpose.is_trial());
         let plan = self.plan(arrival, has_turn);
-        let is_new = matches!(plan, Ok(Plan::Take(..)) | Err(Halt::Works));
+        // An included block that it adopts may be final, which no glance tells.
+        let included = self.view.proven().map_or(0, |it| self.view.included_tip(it).number);
+        let is_new = match &plan {
+            Ok(Plan::Take(signed, _)) => signed.header.number > included,
+            plan => matches!(plan, Err(Halt::Works)),
+        };
         let glance = is_new.then(|| self.has_glanced_for(arrival)).flatten();
         let is_sure = glance.unwrap_or_else(|| self.has_looked_for(arrival));
         let has_looked = self.looks.has_any_since(arrival.began());
         let reply = match plan {
             Ok(Plan::Repeat(post)) if is_trial => {
+                let written = self.note_wishes(post, &arrival.post);
+                if self.log.durable(written).is_none() {
+                    return self.log.is_failing().then(|| Action::Reply(ticket, Err(disk_fails())));
+                }
                 let header = self.status_of(post)?.header;
                 return Some(Action::Placed(ticket, Place::Taken(header)));
             }

@@ -5,8 +5,8 @@ use crate::{
     Producer,
     event::{Ask, Post},
     log::Written,
-    queue::{Block, Receipt},
-    record::{PostId, Record},
+    queue::Receipt,
+    record::PostId,
     view::End,
 };
 use lattice_http::{
@@ -62,7 +62,7 @@ impl Producer {
             return Some(self.reply_by_end(end, &arrival.post));
         }
         let written = match written.map(Ok).or_else(|| self.keep_bundle(arrival, post))? {
-            Ok(written) => written.max(self.note_stated_head(post, &arrival.post)),
+            Ok(written) => written.max(self.note_wishes(post, &arrival.post)),
             Err(why) => return Some(Err(in_doubt(why, parent))),
         };
         arrival.queued = Some(Queued { post, written: Some(written) });
@@ -91,21 +91,6 @@ impl Producer {
         let receipt = self.receipt(post, durable);
         let receipt = if is_current { receipt } else { receipt.map(Receipt::at_least) };
         self.agrees(standing.block, &arrival.post).map(|()| receipt).transpose()
-    }
-
-    /// A repeat's 200 confirms its head as the first would have, so no later envelope may change that.
-    fn note_stated_head(&mut self, id: PostId, post: &Post) -> Written {
-        let entry = self.queue.get(id).filter(|it| it.stated_head().is_none());
-        let has_it = |it: &&Block| {
-            it.signed.header.mail.is_some() && Some(it.signed.header.head) == post.wishes.head
-        };
-        let Some(Block { mut signed, .. }) =
-            entry.and_then(|it| it.candidates().find(has_it)).cloned()
-        else {
-            return Written::default();
-        };
-        signed.wishes.head = post.wishes.head;
-        self.write(Record::Signed(signed))
     }
 
     fn doubt_if_unwritten(&mut self, arrival: &Arrival, parent: BlockId) -> Option<Reply> {

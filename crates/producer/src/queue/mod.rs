@@ -2,16 +2,17 @@
 //! they come.
 
 mod status;
+mod wishes;
 
 pub use status::Receipt;
 pub(crate) use status::Standing;
 
 use crate::{
     log::Written,
-    record::{Cause, PostId, Signed},
+    record::{Cause, PostId, Signed, Wish},
     view::{End, View},
 };
-use lattice_protocol::{BlockId, Head, Line};
+use lattice_protocol::{BlockId, Line};
 use std::collections::BTreeMap;
 
 /// One of the blocks that were made for a post.
@@ -41,11 +42,6 @@ impl Entry {
         self.newest().signed.turn
     }
 
-    /// By its post, or by a repeat.
-    pub fn stated_head(&self) -> Option<Head> {
-        self.candidates().find_map(|block| block.signed.wishes.head)
-    }
-
     /// The blocks of its present turn.
     pub fn candidates(&self) -> impl Iterator<Item = &Block> {
         self.blocks.iter().filter(|block| block.signed.turn == self.turn())
@@ -58,6 +54,8 @@ pub(crate) struct Queue {
     open: BTreeMap<PostId, Entry>,
     ended: BTreeMap<PostId, Entry>,
     dropped: BTreeMap<PostId, (u64, Cause)>,
+    /// Each with the last turn for which it was written.
+    wished: BTreeMap<PostId, BTreeMap<Wish, (u64, Written)>>,
     last_turn: u64,
 }
 
@@ -78,13 +76,8 @@ impl Queue {
         let new = || Entry { parent, blocks: Vec::new(), end: None, told: None };
         let blocks = &mut all.entry(post).or_insert_with(new).blocks;
         let order = |block: &Block| (block.signed.turn, block.signed.epoch, block.id);
-        match blocks.binary_search_by_key(&order(&block), order) {
-            Err(at) => blocks.insert(at, block),
-            // A repeat has stated its head.
-            Ok(at) => {
-                let head = &mut blocks[at].signed.wishes.head;
-                *head = head.or(block.signed.wishes.head);
-            }
+        if let Err(at) = blocks.binary_search_by_key(&order(&block), order) {
+            blocks.insert(at, block);
         }
     }
 
@@ -183,6 +176,7 @@ impl Queue {
         let first = PostId { number, line: Line::ZERO };
         self.ended = self.ended.split_off(&first);
         self.dropped = self.dropped.split_off(&first);
+        self.wished = self.wished.split_off(&first);
     }
 
     /// The open posts with this number, and those of which only a drop is known.

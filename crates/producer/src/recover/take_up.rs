@@ -6,7 +6,7 @@ use crate::{
     Producer,
     event::{Answer, Ask, Job, Output, Run},
     path::Parent,
-    record::{Bundle, PostId, Signed, Wishes},
+    record::{Bundle, PostId, Record, Signed, Wish, Wishes},
     terms,
     view::Proven,
 };
@@ -102,10 +102,13 @@ impl Producer {
     }
 
     fn enqueue(&mut self, proven: &Proven, Held { epoch, header, .. }: Held, bundle: Bundle) {
-        // Its team may have stated that head at another gateway, so no new envelope may change it.
-        let head = header.mail.as_ref().map(|_| header.head);
-        let wishes = Wishes { head, rules: None, cpu_ms: header.cpu_ms, parts: header.parts };
+        let wishes = Wishes { cpu_ms: header.cpu_ms, parts: header.parts, ..Wishes::default() };
         let signed = Signed { epoch, ..self.new_turn(proven, header, &bundle, wishes) };
+        let Signed { turn, ref header, .. } = signed;
+        if header.mail.is_some() {
+            let (post, wish) = (PostId::of(header), Wish::PerhapsHead(header.head));
+            self.write(Record::Wished { post, turn, wish });
+        }
         self.write_post(signed, &bundle);
     }
 

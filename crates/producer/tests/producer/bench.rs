@@ -1,7 +1,7 @@
 //! An edge with a clock of its own. It answers from a chain that the test sets, and calls no backer.
 
 use lattice_http::{Code, Problem, wire::BlockStatus};
-use lattice_mail::{Envelope, Mailbox, Opened};
+use lattice_mail::{Envelope, Leeway, Mailbox, Opened};
 use lattice_producer::{
     Action, Answer, Ask, Batch, Bundle, Event, Job, Key, Output, Post, Producer, Proven, Record,
     Ticket,
@@ -296,8 +296,14 @@ pub fn head(rules: Digest, parent: Head, bundle: &Bundle) -> Head {
 
 /// A bundle with an envelope, for the child of a block whose own has the time `parent_ms`.
 pub fn enclosed(body: &[u8], parent_ms: u64, time_ms: u64) -> Bundle {
+    enclosed_with(Leeway { time: true, take: true }, body, parent_ms, time_ms)
+}
+
+pub fn enclosed_with(leeway: Leeway, body: &[u8], parent_ms: u64, time_ms: u64) -> Bundle {
     let mailbox = Mailbox { time_ms: parent_ms, ..Mailbox::default() };
-    Bundle::new(Envelope::new(mailbox, time_ms, Vec::new()).before(body))
+    let mut envelope = Envelope::new(mailbox, time_ms, Vec::new());
+    envelope.leeway = leeway;
+    Bundle::new(envelope.before(body))
 }
 
 impl Bench {
@@ -315,6 +321,9 @@ impl Bench {
             Job::Prepare(it) => {
                 self.unprepared.map_or(Ok(()), |code| Err(code.because("the bench says no")))?;
                 let parent = self.core.header(it.parent).and_then(|it| it.mail.as_ref());
+                if it.stated != Default::default() {
+                    return Err(Code::WrongMail.because(format!("it has {:?}", it.stated)));
+                }
                 let body = Opened::new(it.bundle.bytes()).unwrap().body;
                 let bundle = enclosed(&body, parent.map_or(0, |it| it.time_ms), self.now_ms);
                 let mail = Opened::new(bundle.bytes()).unwrap().mail().into();

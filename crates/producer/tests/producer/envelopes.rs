@@ -1,8 +1,9 @@
 //! One body can have several envelopes. Its post outlives each of them, and each id keeps its own bytes.
 
-use crate::bench::{Bench, enclosed};
+use crate::bench::{Bench, enclosed, enclosed_with};
 use lattice_http::{Code, wire::Stage};
-use lattice_producer::{Bundle, Event, Post, Record, Wishes, deliver::Outcome};
+use lattice_mail::Leeway;
+use lattice_producer::{Bundle, Event, Post, Purpose, Record, Stated, Wishes, deliver::Outcome};
 use lattice_protocol::{BlockId, Header, SignedHeader};
 
 /// Three blocks with the times 1, 2 and 3.
@@ -187,19 +188,69 @@ fn a_head_that_a_repeat_has_stated_is_kept_across_a_restart() {
     assert_eq!((bench.status(&post).stage, bench.status(&post).head), (Stage::Dropped, post.head));
 }
 
-/// Bug 4421.
-#[test]
-fn a_block_that_is_taken_up_keeps_its_head() {
-    let mut bench = Bench::new();
-    let [post, ..] = queue(&mut bench);
+/// A new disk takes the first block up from the validators.
+fn taken_up(bench: &mut Bench) -> Header {
+    let [post, ..] = queue(bench);
     let held = SignedHeader::new(&bench.net.validator_set, &bench.net.producer, post.clone());
     bench.held.insert(1, Ok(vec![held]));
     bench.stored.insert(post.id(), Ok(enclosed(&[1], 0, 1)));
     bench.disk.clear();
     bench.restart();
     bench.run(1000);
+    post
+}
+
+/// Bug 4421.
+#[test]
+fn a_block_that_is_taken_up_keeps_its_head() {
+    let mut bench = Bench::new();
+    let post = taken_up(&mut bench);
     refuse(&mut bench, &post);
     assert_eq!((bench.status(&post).stage, bench.status(&post).head), (Stage::Dropped, post.head));
+}
+
+fn repeat() -> Post {
+    Post::new(enclosed(&[1], 0, 1), Some(BlockId::ZERO))
+}
+
+/// Bug 4541.
+#[test]
+fn only_its_teams_post_without_a_head_frees_the_head_of_a_block_that_is_taken_up() {
+    for (purpose, states_it, end) in [
+        (Purpose::Block, false, Stage::Received),
+        (Purpose::Block, true, Stage::Dropped),
+        (Purpose::Trial, false, Stage::Dropped),
+    ] {
+        let mut bench = Bench::new();
+        let post = taken_up(&mut bench);
+        let wishes = Wishes { head: states_it.then_some(post.head), ..Wishes::default() };
+        bench.send(Post { purpose, wishes, ..repeat() });
+        bench.run(100);
+        bench.restart();
+        refuse(&mut bench, &post);
+        assert_eq!(bench.status(&post).stage, end, "{purpose:?}, {states_it}");
+    }
+}
+
+/// Bug 4540. The bench prepares nothing again of which anything is stated.
+#[test]
+fn a_time_or_take_that_a_repeat_has_stated_is_kept_until_the_post_is_dropped() {
+    let stated = [Leeway { time: false, take: true }, Leeway { time: true, take: false }];
+    for (leeway, purpose) in stated.into_iter().zip([Purpose::Trial, Purpose::Block]) {
+        let mut bench = Bench::new();
+        let [post, ..] = queue(&mut bench);
+        let second = Post::new(enclosed_with(leeway, &[1], 0, 1), Some(BlockId::ZERO));
+        bench.send(Post { purpose, ..second });
+        bench.run(100);
+        bench.restart();
+        refuse(&mut bench, &post);
+        let reason = bench.status(&post).reason.unwrap();
+        assert!(reason.contains(&format!("{:?}", Stated::from(leeway))), "{reason}");
+        bench.refused.clear();
+        bench.ask(repeat()).unwrap();
+        refuse(&mut bench, &post);
+        assert_eq!(bench.status(&post).stage, Stage::Received);
+    }
 }
 
 /// Bug 4422.

@@ -200,3 +200,22 @@ fn a_glimpse_of_a_block_that_it_no_longer_offers_takes_no_replacement() {
     let replacement = Post { began: Some(began), ..post("b", Some(BlockId::ZERO)) };
     assert_eq!(bench.ask(replacement).unwrap_err().code, Code::Internal);
 }
+
+/// Bug 4544.
+#[test]
+fn a_glance_does_not_tell_how_far_another_gateways_block_has_come() {
+    let mut bench = Bench::new();
+    let theirs = bench.foreign(bench.chain.included, "a");
+    bench.include(&theirs);
+    bench.run(100);
+    bench.handle(Event::Answer(Ask::Header(theirs.id(), None), Ok(Answer::Header(theirs.clone()))));
+    bench.handle(Event::Approach);
+    let began = bench.core.moment();
+    bench.is_cut_off = true;
+    bench.finalize(&theirs);
+    bench.handle(Event::Answer(Ask::Glance(began), Ok(Answer::OwnLine(theirs.tip()))));
+    let ticket = bench.send(Post { began: Some(began), ..post("a", Some(BlockId::ZERO)) });
+    bench.run(100);
+    bench.is_cut_off = false;
+    assert_eq!(bench.reply_to(ticket).unwrap().stage, Stage::Final);
+}
