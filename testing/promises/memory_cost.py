@@ -25,7 +25,8 @@ def produce(net: Net, gateway: Server) -> None:
     connection, due = http.client.HTTPConnection(net.host, gateway.port, timeout=30), time.monotonic()
     while not net.over.wait(max(0, due - time.monotonic())):
         try:
-            connection.request("POST", f"/v1/chains/{gateway.chain}/blocks?current=false&wait=received", b"\0\0" + os.urandom(998))
+            path = f"/v1/chains/{gateway.chain}/blocks?current=false&wait=received"
+            connection.request("POST", path, b"\0\0" + os.urandom(998))
             connection.getresponse().read()
         except (OSError, http.client.HTTPException):
             connection.close()

@@ -3,34 +3,14 @@
 import time
 
 from acts import bring_back
-from gateway_cases import stage
 from kept_mail_cases import begin
 from letter_cases import queue
 from net import Net
-from postman import ZERO, Chain, sending, until
+from postman import ZERO, Chain, sending
 from registry import case
 from trust_cases import behind_one_proxy
 
 MESSAGES = 200
-
-
-@case("long")
-def confirmed_outlives_the_gateways_disk(net: Net) -> bool:
-    """A post gets no 200 while no backer can be reached. Once it has, its gateway's disk may be lost (P49, P200; bug 4002)."""
-    begin(net, 86400)
-    net.register("a")
-    is_held = True
-    behind_one_proxy(net, lambda _, path, ask: (503, [], b"") if is_held and "/v1/hand-in" in path else ask(path))
-    gateway = net.gateway("a")
-    post = lambda wait_ms: net.ask(gateway, f"/v1/chains/a/blocks?parent={ZERO}&wait_ms={wait_ms}", b"\0\0payment", timeout=100)
-    queued = post(2000)
-    if queued["status"] != 202 or queued["got"]["stored"]:
-        return False
-    is_held = False
-    confirmed = until("it is stored", lambda: (it := post(20000))["status"] == 200 and it["got"])
-    gateway.wipe()
-    bring_back([gateway])
-    return bool(confirmed["id"] == queued["got"]["id"] and stage(net, gateway, confirmed["id"], 60000) == "final")
 
 
 def with_a_backlog(net: Net) -> tuple[Chain, str]:

@@ -4,13 +4,14 @@ from time import monotonic, sleep
 
 from acts import bring_back
 from failover_cases import standby_of
-from gateway_cases import limits, post
+from gateway_cases import limits, post, stage
 from kept_mail_cases import begin
 from letter_cases import give_archive, queue
 from net import Net
 from postman import ZERO, Chain, sending, until
 from queue_cases import end_of, slow_shop
 from registry import case
+from trust_cases import behind_one_proxy
 
 
 def lasting(ms: int) -> bytes:
@@ -95,3 +96,21 @@ def a_second_gateway_calls_a_ruled_body_final(net: Net) -> bool:
         if (told := post(net, second, body, query))["stage"] != "final" and not told.get("at_least"):
             return False
     return True
+
+
+@case("long")
+def confirmed_outlives_the_gateways_disk(net: Net) -> bool:
+    """A post gets no 200 while no backer can be reached. After one, the disk may be lost (P49, P200; bug 4002)."""
+    begin(net, 86400)
+    net.register("a")
+    is_held = True
+    behind_one_proxy(net, lambda _, path, ask: (503, [], b"") if is_held and "/v1/hand-in" in path else ask(path))
+    gateway, path, body = net.gateway("a"), f"/v1/chains/a/blocks?parent={ZERO}&wait_ms=2000", b"\0\0payment"
+    queued = net.ask(gateway, path, body)
+    if queued["status"] != 202 or queued["got"]["stored"]:
+        return False
+    is_held = False
+    block = until("it is stored", lambda: (it := net.ask(gateway, path, body))["status"] == 200 and it["got"]["id"])
+    gateway.wipe()
+    bring_back([gateway])
+    return bool(block == queued["got"]["id"] and stage(net, gateway, block, 60000) == "final")
