@@ -48,7 +48,7 @@ def play(net: Net, seconds: float, query: str) -> None:
     while (left := end - time.monotonic()) > 0:
         time.sleep(max(0, len(posts) / 10 - (seconds - left)))
         answer = net.ask(gateway, f"/v1/chains/a/blocks?parent={parent}&{query}", b"\0\0" + os.urandom(16000))
-        if answer["status"] == 200:
+        if answer["status"] in (200, 202):
             parent = answer["got"]["id"]
             posts.append(answer["t"] - answer["t0"])
     report("round trips", pings)
