@@ -23,12 +23,17 @@ const PLENTY_PERCENT: u64 = 150;
 /// Throughput is a mean over about this long. An outage says nothing about it, so no gap counts as longer.
 const MEMORY_MS: u64 = 10_000;
 const LONGEST_GAP_MS: u64 = 5000;
+/// Until a queue forms, throughput is only what was offered. So when a shortage begins, all before it counts as
+/// this long. Otherwise the grants would hold the machines to that, and the mean could only creep up.
+const FIRST_MEMORY_MS: u64 = 2000;
 /// So much of all floors is let in however little has become final.
 const LEAST_MS: u64 = 1000;
 /// A majority's word counts in its own slot, and so many after it.
 const SLOTS_BELIEVED: u64 = 2;
 /// One turn grants the blocks of this long, and at least one.
 const TURN_MS: u64 = 1000;
+/// From a grant until its block is included takes up to so much longer than the block is then pending.
+const DELIVERY_MS: u64 = 3000;
 /// Work is counted in such parts, so that means do not round to nothing.
 const GRAINS: u64 = 1000;
 
@@ -39,8 +44,23 @@ pub(crate) struct Shortage {
     ended_ms: u64,
     /// The last slot in which a majority was busy.
     busy_slot: u64,
-    /// While it lasts, the last turn that was served.
-    turn_ms: Option<u64>,
+    spell: Option<Spell>,
+}
+
+/// A shortage that is under way.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Spell {
+    began_ms: u64,
+    /// The last turn that was served.
+    turn_ms: u64,
+}
+
+impl Shortage {
+    /// How long a time the mean covers now. `ended` is scaled to [`MEMORY_MS`] all the same.
+    fn memory_ms(&self) -> u64 {
+        let since = |it: Spell| FIRST_MEMORY_MS + self.ended_ms.saturating_sub(it.began_ms);
+        self.spell.map_or(MEMORY_MS, since).min(MEMORY_MS)
+    }
 }
 
 /// What one chain has in a shortage.
@@ -78,9 +98,15 @@ impl Chain {
         if self.awaits_turn(header.number) { Err(Refusal::Shortage) } else { Ok(()) }
     }
 
-    /// The most grants that it can hold. A chain with more blocks pending has more on their way.
+    /// The most grants that it can hold.
     pub fn deepest_grant(&self) -> u64 {
-        self.blocks_in(TURN_MS) + self.serials.len() as u64
+        self.blocks_in(TURN_MS) + self.on_their_way()
+    }
+
+    /// A chain with more blocks pending has more on their way, and a fast one up to twice as many.
+    fn on_their_way(&self) -> u64 {
+        let pending = self.serials.len() as u64;
+        pending + pending.min(DELIVERY_MS / u64::from(self.interval_ms.max(1)))
     }
 
     fn blocks_in(&self, ms: u64) -> u64 {
@@ -142,7 +168,7 @@ impl Floors {
 
 impl State {
     pub fn is_in_shortage(&self) -> bool {
-        self.meter.shortage.turn_ms.is_some()
+        self.meter.shortage.spell.is_some()
     }
 
     /// What has lately become final in this time, or the least that is let in.
@@ -159,9 +185,16 @@ impl State {
     /// queue as soon as it forms, where the blocks' ages show it only once it has been waited out.
     pub fn may_be_short(&self) -> bool {
         let floors = Floors::of(self);
-        let pending_us = || floors.us(self.chains().map(|chain| self.awaited(chain)).sum());
-        self.is_in_shortage()
-            || self.served_percent() < 100 && pending_us() >= self.cleared_us(&floors, QUEUE_MS)
+        let pending = self.chains().map(|chain| chain.floor_for(self.pending_weight_ms(chain)));
+        let pending_us = floors.us(pending.sum());
+        if !self.is_in_shortage() {
+            return self.served_percent() < 100 && pending_us >= self.cleared_us(&floors, QUEUE_MS);
+        }
+        // Machines can be busy for ever and keep up, so a shortage is renewed only while it is of use. Where
+        // little becomes final, the queue may be with the backers.
+        self.chains().any(|chain| chain.unused_grants() == 0)
+            || pending_us >= self.cleared_us(&floors, HORIZON_MS / 2)
+            || self.served_percent() < 50
     }
 
     /// The time in which all chains together reserve as much as these blocks take. This visits every chain.
@@ -193,7 +226,7 @@ impl State {
     pub(crate) fn note_busy(&mut self, slot: u64) {
         self.meter.shortage.busy_slot = slot;
         if self.served_percent() < 100 {
-            self.meter.shortage.turn_ms.get_or_insert(0);
+            self.meter.shortage.spell.get_or_insert(Spell { began_ms: self.time_ms, turn_ms: 0 });
         }
     }
 
@@ -201,7 +234,8 @@ impl State {
     pub(crate) fn note_served(&mut self, header: &Header) {
         let chain = &self.chains[&header.chain];
         let floor = chain.floor_for(chain.weight_ms(header));
-        self.meter.shortage.ended = self.meter.shortage.ended.plus(floor);
+        let shortage = &mut self.meter.shortage;
+        shortage.ended = shortage.ended.plus(floor.times(MEMORY_MS).part(shortage.memory_ms()));
     }
 
     /// For how long no majority has been believed to be busy.
@@ -232,7 +266,7 @@ impl State {
     /// Its pending blocks, and the grants that it will probably use, as a time of its reservation.
     fn awaited_ms(&self, chain: &Chain) -> u64 {
         let fresh = chain.loan.ration.filter(|it| self.time_ms < it.awaited_until_ms);
-        let likely = fresh.map_or(0, |it| it.newest + chain.serials.len() as u64);
+        let likely = fresh.map_or(0, |it| it.newest + chain.on_their_way());
         let blocks = chain.unused_grants().min(likely);
         self.pending_weight_ms(chain) + blocks * u64::from(chain.interval_ms)
     }
@@ -262,7 +296,7 @@ impl State {
             taken_us += floors.us(chain.grant_turn(last_turn_ms, time_ms));
             turns.extend(place(chain, at));
         }
-        self.meter.shortage.turn_ms = Some(last_turn_ms);
+        self.meter.shortage.spell.iter_mut().for_each(|spell| spell.turn_ms = last_turn_ms);
         let are_all_served = turns.is_empty();
         let waiting = std::iter::from_fn(|| turns.pop()).map(|Reverse((.., at))| &names[at]);
         self.pass_backlogs(waiting, &floors, room_us, last_turn_ms);
@@ -303,11 +337,12 @@ impl Draft<'_> {
     /// back at once, every producer would bring its whole backlog.
     pub(super) fn ration(&mut self) {
         let state = &mut self.state;
-        let Shortage { ended, ended_ms, turn_ms, .. } = &mut state.meter.shortage;
+        let memory_ms = state.meter.shortage.memory_ms();
+        let Shortage { ended, ended_ms, spell, .. } = &mut state.meter.shortage;
         let gap_ms =
             (state.time_ms - std::mem::replace(ended_ms, state.time_ms)).min(LONGEST_GAP_MS);
-        *ended = ended.less(ended.times(gap_ms).part(MEMORY_MS + gap_ms));
-        let Some(turn_ms) = *turn_ms else { return };
+        *ended = ended.less(ended.times(gap_ms).part(memory_ms + gap_ms));
+        let Some(Spell { turn_ms, .. }) = *spell else { return };
         let names = Vec::from_iter(state.chains().map(|chain| chain.name.clone()));
         for name in &names {
             if state.chains[name].loan.ration.is_none() {
@@ -318,8 +353,9 @@ impl Draft<'_> {
         let calm_ms = state.calm_ms();
         let are_all_served = state.grant_turns(&names, turn_ms, HORIZON_MS + calm_ms);
         let is_over = calm_ms > 0 && are_all_served || calm_ms >= CREDIT_MS;
-        if is_over || state.served_percent() >= PLENTY_PERCENT {
-            state.meter.shortage.turn_ms = None;
+        // A short mean can swing by more.
+        if is_over || memory_ms == MEMORY_MS && state.served_percent() >= PLENTY_PERCENT {
+            state.meter.shortage.spell = None;
             names.iter().for_each(|name| state.edit_chain(name).loan.ration = None);
         }
     }

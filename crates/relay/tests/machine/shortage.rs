@@ -6,7 +6,7 @@ use lattice_relay::{
     Refusal, Rejection, Standing, State,
     testing::{Net, chain},
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 const CHAINS: usize = 12;
 
@@ -193,4 +193,46 @@ fn one_chains_stuck_blocks_leave_the_others_a_turn() {
         net.step(&[busy(&net)]);
     }
     assert!(granted(&net) > Some(first), "no turn for the others");
+}
+
+/// Bug 2901. A fast chain and eleven usual ones keep to their rates, on machines that are always busy and keep up.
+#[test]
+fn a_shortage_that_the_machines_do_not_need_delays_no_chain_for_long_and_ends() {
+    const DELIVERY_MS: u64 = 3000;
+    const PENDING_MS: u64 = 3000;
+    let mut net = network();
+    net.set_interval(&chain(0), 500);
+    let (start_ms, mut left) = (net.state.time_ms(), [0; CHAINS]);
+    let (mut delivering, mut longest_ms, mut short_ms) = (VecDeque::new(), 0, 0);
+    while net.state.time_ms() < start_ms + 45_000 {
+        let now_ms = net.state.time_ms() - start_ms;
+        for (index, left) in left.iter_mut().enumerate() {
+            let it = net.state.chain(&chain(index)).unwrap();
+            let due_ms = |left: u64| left * u64::from(it.interval_ms) + index as u64 * 500;
+            while due_ms(*left) <= now_ms && !it.info().awaits_turn(*left + 1) {
+                *left += 1;
+                delivering.push_back((now_ms + DELIVERY_MS, index));
+            }
+            longest_ms = longest_ms.max(now_ms.saturating_sub(due_ms(*left)));
+        }
+        let mut entries = net.commitments_due();
+        entries.extend(net.state.may_be_short().then(|| busy(&net)));
+        let undrawn = net.state.pending().find(|it| it.beacon.is_none());
+        entries.extend(undrawn.map(|it| Entry::Beacon(net.beacon(it.seat.height))));
+        let old = net.state.unapproved_for(PENDING_MS).filter(|it| it.beacon.is_some());
+        entries.extend(old.map(|it| net.certificate(it.serial)));
+        entries.retain(|it| net.state.standing(&net.validator_set, it) == Standing::Ready);
+        let mut tips = BTreeMap::new();
+        while let Some((_, index)) = delivering.pop_front_if(|it| it.0 <= now_ms) {
+            let tip = tips.entry(index).or_insert(net.state.chain(&chain(index)).unwrap().included);
+            let header = net.child(&chain(index), *tip, 0);
+            *tip = header.tip();
+            entries.push(entry(net.candidate(header)));
+        }
+        net.step(&entries);
+        short_ms = if net.state.is_in_shortage() { now_ms } else { short_ms };
+    }
+    assert!(short_ms > 0, "none began");
+    assert!(longest_ms <= 5000, "a block waited {longest_ms} ms for its grant");
+    assert!(short_ms < 40_000, "it has not ended");
 }
