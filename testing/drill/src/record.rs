@@ -197,6 +197,9 @@ pub struct RelayFacts {
     /// The changes of validators that took effect.
     #[serde(default)]
     pub handovers: usize,
+    /// The relay times at which each shortage began, and ended if it did.
+    #[serde(default)]
+    pub shortages: Vec<(u64, Option<u64>)>,
     /// Where each chain was when it came from the epoch before. That is checked as epochs are joined.
     #[serde(skip)]
     pub arrived: Vec<(ChainName, lattice_protocol::Tip)>,

@@ -173,5 +173,6 @@ impl RelayFacts {
         self.losers.extend(later.losers);
         self.defects.extend(later.defects);
         self.handovers += later.handovers;
+        self.shortages.extend(later.shortages);
     }
 }

@@ -44,6 +44,8 @@ pub struct Report {
     /// that, so it can be too short: see `journal/reviews/changed-tests.md`.
     pub accepted_s: Tail,
     pub service: Service,
+    /// When each shortage began and ended.
+    pub shortages_s: Vec<[Figure; 2]>,
     /// The wait, from one stage to the next.
     pub stages_s: Vec<Stage>,
     /// By the validators' own clocks, if they logged their steps.
@@ -139,6 +141,8 @@ pub struct Service {
     /// The worst chain's service, as a share of the mean or of all that it asked for, if that is
     /// less.
     pub fairness: Figure,
+    /// Of all chains, in the last two thirds of the duration. By then the first blocks are through.
+    pub blocks_per_s: Figure,
 }
 
 #[derive(Clone, Debug, Serialize)]

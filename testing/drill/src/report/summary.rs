@@ -86,8 +86,11 @@ impl Report {
         let slowest =
             self.stages_s.iter().map(|stage| format!("{} {}", stage.until, stage.slowest));
         let accepted = format!("p99 {} s, longest {} s", self.accepted_s.p99, self.accepted_s.max);
-        let Service { least, mean, fairness } = self.service;
-        let service = format!("{mean:.1} blocks a chain, at least {least:.0}; fairness {fairness}");
+        let Service { least, mean, fairness, blocks_per_s } = self.service;
+        let service = format!(
+            "{mean:.1} blocks a chain, at least {least:.0}; fairness {fairness}; \
+             {blocks_per_s:.1} blocks a second"
+        );
         let waits = format!(
             "p50 {} s, p99 {} s, worst chain's p99 {} s (from {:.0} s on); longest {} s",
             wait.p50, wait.p99, wait.worst_chain_p99, self.scored_from_s, wait.max
@@ -107,6 +110,10 @@ impl Report {
             ("worst 1%", slowest.collect::<Vec<_>>().join(", ")),
             ("fetch", format!("p50 {} s, p99 {} s of {}", fetch.p50, fetch.p99, fetch.count)),
         ];
+        rows.extend(self.shortages_s.iter().map(|[began, ended]| match ended.0 {
+            f64::INFINITY => ("shortage", format!("from {began:.1} s on")),
+            _ => ("shortage", format!("from {began:.1} s until {ended:.1} s")),
+        }));
         rows.extend(self.recover_s.map(|longest| ("recovery", format!("within {longest} s"))));
         rows
     }
