@@ -92,9 +92,9 @@ Machines can be slower than the genesis says. The surplus should then wait with 
 | step | rule |
 |---|---|
 | It begins | when a majority of the validators have signed that they are busy, and less than all floors has lately become final. A validator signs only if its own checks or its event loop are late, and the pending blocks would take over 9 s to clear. One that [has room](shortage.md#a-validator-that-has-room-keeps-silent) does not |
-| Grants | Every block needs one. They go in turns to the chain that has had least for its reservation, until they and the pending blocks are what has lately become final in 12 s. A chain holds one turn, and as many more grants as it has blocks pending. A grant that is unused for 15 s stays, and keeps nothing from others |
+| Grants | Every block needs one. They go in turns to the chain that has had least for its reservation, until they and the pending blocks are what has lately become final in 12 s, [counted mostly from the beginning](a-shortage-measures-anew.md). A chain holds one turn, and as many more grants as it has blocks pending, or up to twice as many if it is fast. A grant that is unused for 15 s stays, and keeps nothing from others |
 | Blocks under way | Each chain may still use up the credit that it had at the beginning, since backers may have accepted those blocks |
-| It ends | when one and a half times all floors become final. Or once no majority has signed for about 10 s: the 12 s then grow, for at most 30 s, until no chain waits |
+| It ends | when one and a half times all floors become final. Or once no majority has signed for about 10 s: the 12 s then grow, for at most 30 s, until no chain waits. Validators stop signing once it holds no chain back |
 
 A chain's proof has its last granted block as `granted_through`, and its producer hands in no later one. The relay chain includes none, backers refuse them, and holders drop the chunks of those far beyond. So lying backers gain a chain no further turn.
 Liars can slow approvals while every worker is idle, but a majority holds a quarter of the honest validators. If liars keep silent, it takes three quarters of those.
