@@ -8,6 +8,8 @@ mod gathering;
 pub mod jobs;
 mod signing;
 #[cfg(test)]
+mod starved_tests;
+#[cfg(test)]
 mod tests;
 
 use super::{checking::Checker, draw::Beacons};
@@ -118,8 +120,8 @@ impl Quick {
         self.has_news |=
             replace(&mut self.finalized_height, ctx.finalized.height()) < ctx.finalized.height();
         self.has_news |= self.certificates.is_due(ctx);
-        // The proof saves time by spending CPU, which a starved machine needs for the relay chain.
-        if !take(&mut self.has_news) || !ctx.synced() || ctx.is_starved() {
+        // The proof saves time by spending CPU, as a quick pace does. A full machine spares both while it keeps up.
+        if !take(&mut self.has_news) || !ctx.synced() || ctx.leads_slowly() {
             return;
         }
         let mut wanted = self.gathering.show(ctx, &self.certificates);
