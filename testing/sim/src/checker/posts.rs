@@ -55,6 +55,9 @@ pub(crate) struct Posts {
     finals: Vec<(BlockId, u64)>,
     /// How many posts of each body, on a parent or on none, have not been called untaken.
     may_be_taken: BTreeMap<(Digest, Option<Story>), u32>,
+    /// The posts that each gateway has called lost. It may have queued them first, and only a proof on its
+    /// disk keeps a restart from telling of them again.
+    ended: BTreeMap<usize, Vec<(Digest, Option<Story>)>>,
     /// The bodies that each gateway has been sent.
     seen: BTreeSet<(usize, Digest)>,
     called_final: BTreeSet<BlockId>,
@@ -76,6 +79,7 @@ impl Posts {
             stories,
             finals,
             may_be_taken,
+            ended: BTreeMap::new(),
             seen,
             called_final,
             called_lost,
@@ -139,7 +143,10 @@ impl Posts {
 
     pub fn refused(&mut self, sent: Sent, why: &Problem) {
         self.count(&format!("{:?}", why.code));
-        let may_be_taken = why.code == Code::Internal || why.block.is_some();
+        let has_its_disk = sent.disk == self.disks.get(&sent.gateway).copied().unwrap_or(0);
+        let may_be_taken = why.code == Code::Internal
+            || why.block.is_some()
+            || why.lost_to.is_some() && !has_its_disk;
         if let Some(winner) = &why.lost_to {
             self.called_lost.extend(sent.story.map(|story| (story, **winner)));
         }
@@ -149,6 +156,9 @@ impl Posts {
         self.require(why.code != Code::Expired, || format!("no proof has expired, but: {why}"));
         let count = self.may_be_taken.get_mut(&(sent.body, sent.story)).expect("it was sent");
         *count -= u32::from(!may_be_taken);
+        if why.lost_to.is_some() && !may_be_taken {
+            self.ended.entry(sent.gateway).or_default().push((sent.body, sent.story));
+        }
     }
 
     pub fn told(&mut self, gateway: usize, status: &BlockStatus) {
@@ -174,6 +184,9 @@ impl Posts {
     pub fn loses_disk(&mut self, gateway: usize) {
         self.owed.retain(|(owing, _), _| *owing != gateway);
         *self.disks.entry(gateway).or_default() += 1;
+        for post in self.ended.remove(&gateway).unwrap_or_default() {
+            *self.may_be_taken.entry(post).or_default() += 1;
+        }
     }
 
     pub fn owed(&self) -> Vec<(usize, BlockId)> {

@@ -76,6 +76,12 @@ fn a_post_that_names_its_parent_is_told_of_a_lost_rival() {
     play(&Plan::new(167_895_113_419_610)).unwrap();
 }
 
+/// Bug 4620. A post loses before its sync, and the proof of that then rots.
+#[test]
+fn a_damaged_disk_may_tell_again_of_a_post_that_has_lost() {
+    play(&Plan::new(910_000_000_371)).unwrap();
+}
+
 #[test]
 fn a_seed_fails_when_a_block_waits_a_minute_with_a_quorum_that_is_well() {
     // No fault of a plan stops a sound network for so long, but disks this slow do.
