@@ -106,20 +106,31 @@ def restored_homes_wait(net: Net) -> bool:
     return all(at_once(lambda it: try_to_join(net, it, "--absent", 1), net.v[:3]))
 
 
+def start_in_vain(net: Net, servers: list[Server]) -> None:
+    each(Server.start, servers), time.sleep(10), each(stop, servers)
+
+
+def mount(net: Net, server: Server) -> None:
+    shutil.rmtree(server.data, ignore_errors=True)
+    (net.folder / f"unmounted-{server.name}").rename(server.data)
+
+
 @case("long")
 def unmounted_disks_are_not_lost(net: Net) -> bool:
-    """Bug 4520. The three disks that have the final blocks are whole, and not mounted. Their operators are asked."""
+    """Bug 4520. The three disks that have the final blocks are whole, and not mounted. Their services start
+    all the same (4740), and their operators are asked."""
     begin(net)
     blocks = make_blocks(net)
     each(stop, net.v)
     for server in net.v[1:]:
         server.data.rename(net.folder / f"unmounted-{server.name}")
         server.data.mkdir()
+    start_in_vain(net, net.v)
     errors = at_once(lambda it: try_to_join(net, it, life_s=30), net.v)
     if errors[0] != "it waits" or not all("--disk-lost" in it for it in errors[1:]):
         return False
     for server in net.v[1:]:
-        (net.folder / f"unmounted-{server.name}").replace(server.data)
+        mount(net, server)
     return bool(revive(net, 2)["tips"]["notes"] == [3, list(blocks)[-1]])
 
 
@@ -131,10 +142,11 @@ def unmounted_disks_bring_their_chunks_later(net: Net) -> bool:
     each(stop, net.v)
     for server in net.v[2:]:
         server.data.rename(net.folder / f"unmounted-{server.name}")
+    start_in_vain(net, net.v[2:3])
     revive(net, 2)
     for server in net.v[2:]:
         stop(server)
-        (net.folder / f"unmounted-{server.name}").replace(server.data)
+        mount(net, server)
         assert not try_to_join(net, server)
         server.start()
     expect_served(net, blocks)

@@ -44,6 +44,15 @@ def stored_before_a_revival(net: Net) -> bool:
 
 
 @case("long")
+def a_stored_block_has_a_stage_after_a_revival(net: Net) -> bool:
+    """Bug 4741. A gateway asks the same of a post's parent, and took `not-final` for a refusal."""
+    ids = store_a_block(net)
+    _, genesis = revive(net, net.v)
+    each(Server.start, net.v), each(Server.whole, net.v)
+    return bool((net.cli("status", ids[2], genesis=genesis)["got"] or {}).get("stage") == "received")
+
+
+@case("long")
 def saved_before_a_revival(net: Net) -> bool:
     """A block that was saved keeps its place through a revival with whole disks (P85, bug 4019)."""
     net.n = 4

@@ -62,12 +62,7 @@ impl Bequest<'_> {
         }
         let estate = Writer::open(data)?;
         let mut reverted = self.write_records((data, new), &estate, progress)?;
-        // A disk that was only away can still bring its chunks, by [`add_late`].
-        if self.old.has_owner {
-            finish(&estate, data)?;
-        } else {
-            estate.finish()?;
-        }
+        finish(&estate, data, self.old)?;
         for Proof { header, ruling, .. } in self.known.proven.values() {
             let kept = estate.reader.get(final_key(&header.chain, header.number))?;
             let is_rival =
@@ -143,9 +138,13 @@ fn own_chunks(
     Ok(lists.try_for_each(|(chain, (_, list))| held::write(data, &chain, list))?)
 }
 
-fn finish(estate: &Writer, data: &Path) -> anyhow::Result<()> {
+/// If `old` has not voted, the true disk may only be away, and can still bring its chunks by [`add_late`].
+fn finish(estate: &Writer, data: &Path, old: &DataFolder) -> anyhow::Result<()> {
     estate.finish()?;
-    Ok(files::replace(&data.join(FOLDER).join(BEQUEATHED), b"", PUBLIC)?)
+    if old.was_voting()? {
+        files::replace(&data.join(FOLDER).join(BEQUEATHED), b"", PUBLIC)?;
+    }
+    Ok(())
 }
 
 /// A validator can be founded without its old disk, as by a service that starts before its operator has
@@ -181,7 +180,7 @@ pub fn add_late(
     };
     Reader::open(&path)?.iter().try_for_each(|earlier| earlier.all()?.try_for_each(add))?;
     own_chunks(&old, (data, new), add)?;
-    finish(&estate, data)
+    finish(&estate, data, &old)
 }
 
 /// Copies whatever is there, but for files that a crash left half written.

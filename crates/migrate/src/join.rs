@@ -3,7 +3,7 @@
 //! It can be cut short anywhere and run again. The old data directory is only read.
 
 use crate::{
-    Account, Progress, Terms,
+    Account, Disk, Progress, Terms,
     disk::DataFolder,
     estate::{Bequest, add_late},
     evidence::Item,
@@ -77,12 +77,13 @@ impl Home {
         self.config.keys.with_added_extension("revivals")
     }
 
-    /// `old` is the genesis that the configuration names. `data` is the new data directory.
+    /// `old` is the genesis that the configuration names. `data` is the new data directory. The `terms` say
+    /// what its disk is if that turns out to be blank.
     pub fn join(
         &self,
         (old, keys): (Arc<ValidatorSet>, ValidatorKeys),
         (shared, data): (&Path, Option<PathBuf>),
-        terms: Terms,
+        mut terms: Terms,
         progress: &Progress,
     ) -> anyhow::Result<Joined> {
         let was_here =
@@ -111,6 +112,17 @@ impl Home {
             DataFolder::open(&self.config.data, old.clone(), Some(keys.seed.identity().public()))?;
         let mut own = folder.evidence(progress)?;
         folder.learn_closing()?;
+        if !folder.is_blank(&own)? {
+            terms.disk = Disk::Here;
+        } else if terms.disk == Disk::Empty {
+            progress.say(&format!(
+                "LOST: {} has no data with which this validator has voted in epoch {}, so this disk counts \
+                 as lost. If the data is elsewhere or not mounted, interrupt this now, put it back or set \
+                 `data`, and run it again",
+                folder.path.display(),
+                old.epoch()
+            ));
+        }
         // A revival's chains are all in its genesis, even if it has never made a relay block.
         old.revival().map_or(Ok(()), |whole| own.add(Item::Arrival(whole.into())))?;
         self.expect_no_successor(&old, &terms)?;

@@ -47,7 +47,7 @@ pub enum Disk {
     Lost,
 }
 
-const MAY_BE_UNMOUNTED: &str = "this validator's data directory is empty, and so few disks are here that \
+const MAY_BE_UNMOUNTED: &str = "this validator's data directory is empty or fenced, and so few disks are here that \
     final blocks could be on none of them. If yours is elsewhere or not mounted, put it back or set `data`, \
     and run this again. If it is gone for good, run this with --disk-lost";
 

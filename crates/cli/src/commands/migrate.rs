@@ -2,7 +2,6 @@
 
 use crate::{network, output::Output, secrets};
 use lattice_migrate::{Disk, Home, Joined, Progress, Terms};
-use lattice_node::Config;
 use lattice_protocol::Machines;
 use serde_json::json;
 use std::path::PathBuf;
@@ -190,22 +189,8 @@ impl Join {
             link_mbit: self.link_mbit.unwrap_or(before.link_mbit),
             blocks_per_s: self.blocks_per_s.unwrap_or(before.blocks_per_s),
         };
-        let Config { data, keys: key_file, .. } = &home.config;
-        let disk = match lattice_service::holds_epoch(data, &old) || !lattice_node::lacks_data(data)
-        {
-            true => Disk::Here,
-            false if self.disk_lost => Disk::Lost,
-            false => Disk::Empty,
-        };
-        if disk == Disk::Empty {
-            eprintln!(
-                "LOST: {} has no data of epoch {}, so this disk counts as lost. If the data is elsewhere or \
-                 not mounted, interrupt this now, put it back or set `data`, and run it again",
-                data.display(),
-                old.epoch()
-            );
-        }
-        let has_notes = lattice_service::has_its_notes(key_file, &old);
+        let disk = if self.disk_lost { Disk::Lost } else { Disk::Empty };
+        let has_notes = lattice_service::has_its_notes(&home.config.keys, &old);
         let Self { absent, change_failed, .. } = self;
         let terms = Terms { absent, machines, change_failed, has_notes, disk };
         let Joined { genesis, data, account } =

@@ -1,7 +1,7 @@
 //! Taking a source's blocks. One that nothing proves yet waits apart, one for each number, so that a
 //! source cannot make the archive keep or serve what it has made up.
 
-use super::{Archive, OFFERED};
+use super::{Archive, IMPLIED, OFFERED};
 use crate::folder::DiskError;
 use bytes::Bytes;
 use lattice_client::describes;
@@ -39,13 +39,20 @@ impl Archive {
         if has_bundle || self.unproven(number)?.is_none_or(|it| it.0 != header) {
             self.write_block(&path, &header, if has_bundle { &bundle } else { &[] })?;
         }
-        proof.iter().try_for_each(|it| self.offer(it)).map(Some)
+        proof.iter().try_for_each(|it| self.offer(network, it)).map(Some)
     }
 
     /// Keeps an earlier epoch's proof until a child names its block.
-    pub(super) fn offer(&self, proof: &Proof) -> Result<(), DiskError> {
+    pub(super) fn offer(&self, network: &ValidatorSet, proof: &Proof) -> Result<(), DiskError> {
         let json = serde_json::to_vec(proof).expect("a proof is plain data");
-        self.write(&self.final_path(proof.header.number, OFFERED), &json)
+        let number = proof.header.number;
+        self.write(&self.final_path(number, OFFERED), &json)?;
+        if self.read(&self.final_path(number, IMPLIED))?.is_some()
+            && let Some(kept) = self.by_number(network, number)?
+        {
+            self.take_offer(network, &kept.header)?;
+        }
+        Ok(())
     }
 
     fn unproven(&self, number: u64) -> Result<Option<(Header, Bytes)>, DiskError> {

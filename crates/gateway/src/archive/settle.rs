@@ -55,17 +55,32 @@ impl Archive {
             let Some((parent, _)) = self.block(block.parent)? else { break };
             let (number, has_bundle) =
                 (parent.number, self.bundle(network, block.parent)?.is_some());
-            let path = self.final_path(number, OFFERED);
-            let offered =
-                self.read(&path)?.and_then(|it| serde_json::from_slice::<Proof>(&it).ok());
-            let proof =
-                offered.filter(|it| it.header == parent && self.is_proof(network, number, it));
             self.note_rules(&parent);
-            self.put_final(number, has_bundle, proof.as_ref())?;
-            _ = fs::remove_file(path);
+            if !self.take_offer(network, &parent)? {
+                self.put_final(number, has_bundle, None)?;
+                // One that has come meanwhile has not seen this mark.
+                self.take_offer(network, &parent)?;
+            }
             block = parent;
         }
         Ok(block.number)
+    }
+
+    /// Keeps the offered proof of a `block` that is known to be final. Gives whether there was one.
+    pub(super) fn take_offer(
+        &self,
+        network: &ValidatorSet,
+        block: &Header,
+    ) -> Result<bool, DiskError> {
+        let (number, path) = (block.number, self.final_path(block.number, OFFERED));
+        let Some(json) = self.read(&path)? else { return Ok(false) };
+        let offered = serde_json::from_slice::<Proof>(&json).ok();
+        let proof = offered.filter(|it| it.header == *block && self.is_proof(network, number, it));
+        if let Some(proof) = &proof {
+            self.put_final(number, self.bundle(network, block.id())?.is_some(), Some(proof))?;
+        }
+        _ = fs::remove_file(path);
+        Ok(proof.is_some())
     }
 }
 
@@ -109,7 +124,13 @@ mod tests {
             for proof in [&first, second, &tip] {
                 source.put_final(proof.header.number, false, Some(proof)).unwrap();
             }
+            // Bug 4742. The filler may come between an import's blocks and its proofs.
+            archive.put_block(&second.header, &[]).unwrap();
+            archive.put_block(&tip.header, &[]).unwrap();
+            archive.put_final(3, false, Some(&tip)).unwrap();
+            archive.settle(network, 1..3).unwrap();
             archive.import(&source.root, network).unwrap();
+            assert_eq!(archive.proof(network, 2).unwrap().as_ref(), kept[1]);
             archive.settle(network, 1..3).unwrap();
             let proofs = [1, 2].map(|number| archive.proof(network, number).unwrap());
             assert_eq!(proofs.each_ref().map(Option::as_ref), kept);

@@ -35,8 +35,6 @@ type Proven<H> = (u8, Digest, H, Ruling, u32, Vec<Digest>, FinalityCertificate);
 
 pub struct DataFolder {
     pub path: PathBuf,
-    /// Whether a validator has ever been started on it.
-    pub has_owner: bool,
     old: Arc<ValidatorSet>,
     /// A validator holds it while it runs, so none can start. A folder that is gone has none.
     _lock: Option<File>,
@@ -62,7 +60,6 @@ impl DataFolder {
         owner: Option<PublicKey>,
     ) -> anyhow::Result<Self> {
         let (shown, hash) = (path.display(), old.hash().to_string());
-        let mut has_owner = false;
         for file in files_in(path)? {
             let name = file.file_name().unwrap_or_default().to_string_lossy();
             let mark = name.strip_prefix(OWNER_PREFIX).and_then(|it| it.split_once('.'));
@@ -71,7 +68,6 @@ impl DataFolder {
                     genesis == hash,
                     "{shown} belongs to the genesis {genesis}, and not to {hash}"
                 );
-                has_owner = true;
                 let is_own = owner.is_none_or(|it| it.to_string() == identity);
                 ensure!(is_own, "{shown} belongs to another validator, {identity}");
             }
@@ -80,7 +76,7 @@ impl DataFolder {
         let lock = lock.with_context(|| format!("cannot read {shown}"))?;
         let is_free = lock.iter().all(|it| it.try_lock().is_ok());
         ensure!(is_free, "another process is using {shown}; stop the validator first");
-        Ok(Self { path: path.into(), has_owner, old, _lock: lock })
+        Ok(Self { path: path.into(), old, _lock: lock })
     }
 
     pub fn store(&self, name: &str) -> anyhow::Result<Store> {
@@ -90,6 +86,13 @@ impl DataFolder {
     /// Whether it has a record of votes, and was not fenced.
     pub fn was_voting(&self) -> anyhow::Result<bool> {
         Ok(votes::read(&self.path.join("log-record"))?.was_voting)
+    }
+
+    /// Whether this may not be the disk that its validator has voted from, given its `own` evidence. A start on
+    /// a bare mount point leaves files, and even its peers' relay blocks, but it is fenced.
+    pub fn is_blank(&self, own: &Evidence) -> anyhow::Result<bool> {
+        let has_no_chain = own.snapshot.is_none() && own.certificates.is_empty();
+        Ok((has_no_chain || !self.old.is_old()) && !self.was_voting()?)
     }
 
     /// A record of the store `chunks`.

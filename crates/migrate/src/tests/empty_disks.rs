@@ -1,7 +1,7 @@
 //! Bug 4520. An empty data directory may be a disk that is not mounted.
 
 use super::liars::{Room, play};
-use crate::{Disk, Terms, evidence::Evidence, meeting::Meeting};
+use crate::{Disk, Terms, disk::DataFolder, evidence::Evidence, meeting::Meeting};
 use lattice_protocol::Machines;
 use std::time::Duration;
 
@@ -39,4 +39,17 @@ fn a_report_of_version_4_is_still_read() {
     let bound = [&0_u64.to_le_bytes()[..], &[2], &[0; 8]].concat();
     let report: crate::reports::Report = lattice_protocol::decode(&bound).unwrap();
     assert!(report.stage == crate::reports::Stage::Bound && !report.is_empty);
+}
+
+/// Bug 4740. A start on a bare mount point leaves an owner's mark, and can fetch the relay chain from peers.
+#[test]
+fn a_disk_that_has_not_voted_is_blank_whatever_a_start_has_left_on_it() {
+    let stopped = super::Stopped::of_version(4);
+    let is_blank = || {
+        let folder = DataFolder::open(&stopped.data(0), stopped.old.clone(), None).unwrap();
+        folder.is_blank(&folder.evidence(&super::quiet()).unwrap()).unwrap()
+    };
+    assert!(!is_blank());
+    stopped.lose("log-record");
+    assert!(is_blank());
 }

@@ -3,7 +3,7 @@
 use super::{Api, problems};
 use axum::{Json, extract::State};
 use lattice_http::{
-    Problem,
+    Code, Problem,
     server::{Hint, Path, Query, Subject, Wait},
     wire::Stage,
 };
@@ -38,6 +38,22 @@ fn by_ruling(header: Header, place: Place, proof: Proof) -> StageProof {
 }
 
 impl Api {
+    /// The header of a block that has `no` ruling, if only this epoch can decide its place.
+    async fn stored_before_a_revival(
+        &self,
+        id: BlockId,
+        absent: Problem,
+        no: Problem,
+    ) -> Result<Header, Problem> {
+        if no.code != Code::NotFinal || self.predecessor.kept_estate().is_none() {
+            return Err(no);
+        }
+        let (header, state) =
+            (self.predecessor.block(id, absent).await?.header, self.validator.state());
+        let tip = state.arrived_tips().and_then(|all| all.get(&header.chain));
+        tip.is_some_and(|it| it.number < header.number).then_some(header).ok_or(no)
+    }
+
     async fn prove(
         &self,
         id: BlockId,
@@ -48,20 +64,19 @@ impl Api {
         if let Some(proof) = self.predecessor.tip_proof(|proof| proof.ruling.block == id) {
             return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
         }
-        let known = match self.known(id, Stage::Included, wait).await {
-            Ok(known) => known,
-            Err(absent) => {
-                let proof = self.predecessor.ruling(id, absent).await?;
-                return Ok(by_ruling(proof.header.clone(), Place::default(), proof));
-            }
+        let (header, known) = match self.known(id, Stage::Included, wait).await {
+            Ok(known) => (known.header.body.clone(), Some(known)),
+            Err(absent) => match self.predecessor.ruling(id, absent.clone()).await {
+                Ok(proof) => return Ok(by_ruling(proof.header.clone(), Place::default(), proof)),
+                Err(no) => (self.stored_before_a_revival(id, absent, no).await?, None),
+            },
         };
-        let header = known.header.body.clone();
         let ruled = |Known { place, proof, .. }| {
             let proof =
                 self.validator.validator_set().linked(proof.ok_or_else(problems::not_synced)?);
             Ok(by_ruling(header.clone(), place, proof))
         };
-        if known.proof.is_some() {
+        if let Some(known) = known.filter(|it| it.proof.is_some()) {
             return ruled(known);
         }
         let subject = Subject::Number(&header.chain, header.number);
