@@ -38,6 +38,7 @@ A call takes a round trip, which is longer than a cheap block's check. So on a q
 
 When all machines are slow, every checker seems absent, and calling more would slow them further. So a collector replaces checkers only after many others have answered, and waits in proportion to how long those took.
 A later team goes by how long its own calls take, since hostile collectors may have wasted the time before. While approvals keep coming, it expects more of them. If none come, it calls a few more only after the time for two runs.
+During a flood of disputes it does not wait, and calls enough for a bare quorum.
 `policy/src/collector.rs` has the steps.
 
 A hostile collector learns who would be called next, and could have them silenced. So once a block is long overdue, validators check it uncalled, in an order that nobody else knows.
@@ -49,9 +50,10 @@ Among up to fourteen validators, five approvals always suffice. A costly block t
 A checker that finds a block invalid confirms that from a fresh fetch, and then *accuses* it. This opens a dispute, in which every validator's first vote counts. Any pending block can be disputed, but only once.
 Liars could accuse a chain's blocks one after another, and the waits would add up. So accusing an approved block disputes all of its chain's approved blocks at once.
 
-To save work, validators check it in waves, which come more slowly in a large network that is short of CPU. Once `faulty`+1 votes agree, the rest follow them without checking.
+To save work, validators check it in waves, lowest tickets first, which come more slowly in a large network that is short of CPU. Once `faulty`+1 votes agree, the rest follow them without checking.
 That is safe because one of those votes is honest, and was cast before there was anything to follow. A validator whose own verdict differs raises an alarm and stays silent.
-While d validators have been disabled within the last minute, `faulty`+1−d votes of the others do the same for an approved block, but never fewer than 32. So a flood of false disputes gets cheaper as it goes.
+While d validators have been disabled within the last minute, `faulty`+1−d votes of the others do the same for an approved block, but never fewer than 32.
+Each other open dispute adds one to d, if its accuser and somebody who voted for its block are counted nowhere else: [one of those two lies](contradictions.md). So a flood of false disputes makes itself cheaper.
 That assumes at most `faulty` liars within any two minutes. Whoever corrupts more in turn must also win the block's draw.
 
 **R7. A dispute ends when `two_thirds` have voted the same way,** whatever has become of its accuser. A block that is upheld counts as approved.

@@ -21,6 +21,7 @@ pub struct Exposed {
     since: BTreeMap<ValidatorIndex, u64>,
     /// The others who have an open accusation, each with those who have voted for that block.
     contradicted: BTreeMap<ValidatorIndex, Vec<ValidatorIndex>>,
+    is_flood: bool,
 }
 
 impl Exposed {
@@ -34,6 +35,8 @@ impl Exposed {
         self.since.extend(new.map(|liar| (liar, last_ms)));
         self.last = Some((state.time_ms(), known));
         self.contradicted = self.contradictions(state);
+        self.is_flood =
+            self.contradicted.len() >= FLOOD || self.count() >= FLOOD.max(thresholds.faulty() / 2);
     }
 
     fn contradictions(&self, state: &State) -> BTreeMap<ValidatorIndex, Vec<ValidatorIndex>> {
@@ -70,9 +73,10 @@ impl Exposed {
         self.count() + self.contradicted.len().saturating_sub(1)
     }
 
-    /// Whether so many accusations are open that most of them must be false.
+    /// Whether so many accusations are open that most of them must be false, or half of all possible liars
+    /// have just been disabled. To count on none of the other half then costs few checks.
     pub fn is_flood(&self) -> bool {
-        self.contradicted.len() >= FLOOD
+        self.is_flood
     }
 
     pub fn count(&self) -> usize {

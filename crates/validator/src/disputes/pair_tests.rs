@@ -1,6 +1,9 @@
 //! Validators who contradict each other in one dispute spare votes in another. Of 25, eight may lie.
 
-use super::{exposed::Exposed, participation::followed};
+use super::{
+    exposed::{EXPOSED_MS, Exposed},
+    participation::followed,
+};
 use lattice_policy::Config;
 use lattice_protocol::{Digest, Serial, ValidatorIndex, Verdict};
 use lattice_relay::testing::{Net, chain};
@@ -90,4 +93,28 @@ fn no_order_of_votes_makes_an_invalid_block_followed() {
         }
     }
     assert!(spared > 0);
+}
+
+#[test]
+fn a_flood_lasts_while_eight_accusations_are_open_and_for_a_minute_once_half_the_liars_are_disabled()
+ {
+    // Of 60, twenty may lie.
+    for (liars, lasts) in [(9, false), (10, true)] {
+        let (mut net, mut exposed) = (Net::new(60, 1), Exposed::default());
+        let mut is_flood = |net: &Net| {
+            exposed.follow(net.validator_set.thresholds(), &net.state);
+            exposed.is_flood()
+        };
+        let serials = Vec::from_iter((0..liars).map(|liar| {
+            assert_eq!(is_flood(&net), liar >= 8);
+            let serial = net.include(&chain(0));
+            vote(&mut net, liar, serial, Verdict::Invalid);
+            serial
+        }));
+        let verdicts = Vec::from_iter(serials.into_iter().map(|serial| (serial, Verdict::Valid)));
+        net.step(&Vec::from_iter((20..60).map(|voter| net.votes(voter, &verdicts))));
+        assert_eq!((net.state.disputed().count(), is_flood(&net)), (0, lasts));
+        net.idle(EXPOSED_MS);
+        assert!(!is_flood(&net));
+    }
 }
