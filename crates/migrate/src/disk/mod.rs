@@ -17,12 +17,12 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use lattice_erasure::Chunk;
 use lattice_protocol::{
-    ChainName, Closing, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling, RulingKind,
-    ValidatorSet, decode,
+    BlockId, ChainName, Closing, Digest, FinalityCertificate, Header, Proof, PublicKey, Ruling,
+    RulingKind, SignedHeader, ValidatorSet, decode,
 };
 use lattice_relay::ProvenOffence;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     path::{Path, PathBuf},
     sync::Arc,
@@ -35,6 +35,8 @@ type Proven<H> = (u8, Digest, H, Ruling, u32, Vec<Digest>, FinalityCertificate);
 
 pub struct DataFolder {
     pub path: PathBuf,
+    /// Whether a validator has ever been started on it.
+    pub has_owner: bool,
     old: Arc<ValidatorSet>,
     /// A validator holds it while it runs, so none can start. A folder that is gone has none.
     _lock: Option<File>,
@@ -60,6 +62,7 @@ impl DataFolder {
         owner: Option<PublicKey>,
     ) -> anyhow::Result<Self> {
         let (shown, hash) = (path.display(), old.hash().to_string());
+        let mut has_owner = false;
         for file in files_in(path)? {
             let name = file.file_name().unwrap_or_default().to_string_lossy();
             let mark = name.strip_prefix(OWNER_PREFIX).and_then(|it| it.split_once('.'));
@@ -68,6 +71,7 @@ impl DataFolder {
                     genesis == hash,
                     "{shown} belongs to the genesis {genesis}, and not to {hash}"
                 );
+                has_owner = true;
                 let is_own = owner.is_none_or(|it| it.to_string() == identity);
                 ensure!(is_own, "{shown} belongs to another validator, {identity}");
             }
@@ -76,7 +80,7 @@ impl DataFolder {
         let lock = lock.with_context(|| format!("cannot read {shown}"))?;
         let is_free = lock.iter().all(|it| it.try_lock().is_ok());
         ensure!(is_free, "another process is using {shown}; stop the validator first");
-        Ok(Self { path: path.into(), old, _lock: lock })
+        Ok(Self { path: path.into(), has_owner, old, _lock: lock })
     }
 
     pub fn store(&self, name: &str) -> anyhow::Result<Store> {
@@ -99,6 +103,29 @@ impl DataFolder {
         } else {
             read::<Header>(record)
         }
+    }
+
+    /// The header of such a record, under each key that has signed it. Versions 1 to 3 give none.
+    pub fn signed_headers(&self, mut record: &[u8]) -> Vec<SignedHeader> {
+        let start = <(SignedHeader, Chunk, u64)>::deserialize(&mut record);
+        let Some((first, ..)) = start.ok().filter(|_| !self.old.is_old()) else {
+            return Vec::new();
+        };
+        let others = std::iter::from_fn(|| {
+            let (key, signature) = BorshDeserialize::deserialize(&mut record).ok()?;
+            Some(SignedHeader { body: first.body.clone(), key, signature })
+        });
+        others.chain([first.clone()]).collect()
+    }
+
+    pub fn chunks_of(&self, ids: &BTreeSet<BlockId>) -> anyhow::Result<Vec<(BlockId, Chunk)>> {
+        let mut found = BTreeMap::new();
+        self.store("chunks")?.scan(|file, key, place| {
+            let record = ids.contains(&BlockId(key)).then(|| place.read(file)).flatten();
+            found.extend(record.and_then(|it| self.chunk(&it)).map(|it| (BlockId(key), it.1)));
+            Ok(())
+        })?;
+        Ok(found.into_iter().collect())
     }
 
     fn proof(&self, record: &[u8]) -> Option<Proof> {
@@ -208,6 +235,7 @@ impl DataFolder {
 
     fn add_rulings(&self, evidence: &mut Evidence, progress: &Progress) -> anyhow::Result<()> {
         let (mut tips, mut outcomes, mut read) = (BTreeMap::new(), BTreeMap::new(), 0_u64);
+        let mut lapses = Vec::new();
         self.proofs(|proof| {
             read += 1;
             progress.count(|| format!("{read} proofs are read"));
@@ -218,10 +246,13 @@ impl DataFolder {
             } else if proof.ruling.kind == RulingKind::Final && tips.get(&key).is_none_or(is_higher)
             {
                 tips.insert(key, proof);
+            } else if proof.ruling.kind == RulingKind::Lapsed {
+                lapses.push(proof);
             }
             Ok(())
         })?;
-        tips.into_values().try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
+        let mut proofs = tips.into_values().chain(lapses);
+        proofs.try_for_each(|proof| evidence.add(Item::Proof(proof.into())))?;
 
         let carried = self.old.opening().into_iter().flat_map(|opening| &opening.disabled);
         let carried = carried.filter_map(|it| serde_json::from_str(&it.evidence).ok());
