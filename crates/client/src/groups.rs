@@ -6,8 +6,10 @@ use lattice_producer::deliver::Savings;
 use lattice_protocol::{Candidate, ChainName, Header, ValidatorIndex};
 use std::{
     collections::BTreeMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::Mutex;
 
 pub(crate) const GRANTS_LIFE: Duration = Duration::from_millis(700);
 
@@ -16,6 +18,10 @@ pub(crate) struct Group {
     /// The highest relay height at which the chain's `granted_through` was proven, and its value.
     grants: (u64, Option<u64>),
     grants_asked: Option<tokio::time::Instant>,
+    /// Held while the grants, or the group, are being asked for. Slow validators would otherwise get the
+    /// same question from each of the chain's deliveries.
+    asking_grants: Arc<Mutex<()>>,
+    asking_group: Arc<Mutex<()>>,
     members: Vec<ValidatorIndex>,
     /// From the last period. They may lapse at any time, so they come after the others.
     spares: Vec<ValidatorIndex>,
@@ -98,6 +104,11 @@ impl Client {
     }
 
     pub(crate) async fn refresh_group(&self, chain: &ChainName) -> Result<(), Error> {
+        let (asking, known) = self.with_group(chain, |it| (it.asking_group.clone(), it.fetched));
+        let _alone = asking.lock().await;
+        if self.with_group(chain, |group| group.fetched != known) {
+            return Ok(());
+        }
         let (members, spares, interval_ms) = self.ask_group(chain).await?;
         self.with_group(chain, |group| {
             (group.members, group.spares, group.fetched) = (members, spares, Some(Instant::now()));
@@ -113,11 +124,14 @@ impl Client {
 
     /// The chain's deliveries share each reading.
     pub(crate) async fn refresh_grants(&self, chain: &ChainName) {
-        let is_due = self.with_group(chain, |group| {
+        let turn = self.with_group(chain, |group| {
             let is_due = group.grants_asked.is_none_or(|at| at.elapsed() >= GRANTS_LIFE);
-            is_due.then(|| group.grants_asked = Some(tokio::time::Instant::now())).is_some()
+            let turn = group.asking_grants.clone().try_lock_owned().ok().filter(|_| is_due);
+            turn.inspect(|_| group.grants_asked = Some(tokio::time::Instant::now()))
         });
-        if is_due && let Ok(proof) = self.hasty().chain_proof(chain, 0).await {
+        if turn.is_some()
+            && let Ok(proof) = self.hasty().chain_proof(chain, 0).await
+        {
             let grants = (proof.height(), proof.chain.granted_through);
             self.with_group(chain, |group| group.grants = group.grants.max(grants));
         }

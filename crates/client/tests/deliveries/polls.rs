@@ -166,3 +166,28 @@ async fn a_backlog_of_saved_blocks_gets_only_a_few_polls() {
         assert!(before(draft, 100) >= 5, "block {nth} never came to the front");
     }
 }
+
+/// Bug 4680.
+#[tokio::test(start_paused = true)]
+async fn a_chains_deliveries_share_their_questions_to_slow_validators() {
+    let (network, asked) = (Network::new(10, "validators"), Arc::new(Mutex::new([0, 0])));
+    let (counted, info) = (asked.clone(), network.info.clone());
+    let client = network.bare_client(move |request| {
+        match request.path()[..] {
+            ["chains", _] => counted.lock()[0] += 1,
+            ["chains", _, "proof"] => counted.lock()[1] += 1,
+            _ => {}
+        }
+        let answer = Json(&info).into_response();
+        let delay = if request.path().len() == 2 { 3500 } else { 60_000 };
+        sleep(Duration::from_millis(delay)).map(|()| answer).boxed()
+    });
+    let deliver = async |nth| {
+        sleep(Duration::from_millis(100) * nth).await;
+        client.deliver(&network.draft(network.info.included, 8 + nth as usize), |_| ()).await
+    };
+    let all = futures::future::join_all((0..20).map(deliver));
+    assert!(timeout(Duration::from_millis(3900), all).await.is_err());
+    let [groups, grants] = *asked.lock();
+    assert!(groups == 10 && (1..=3).contains(&grants), "{groups}, {grants}");
+}
