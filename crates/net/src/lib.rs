@@ -3,6 +3,7 @@
 //! These are the validator's seams. The same validator runs on real sockets and under the seeded
 //! simulator, and drills make it lie or stall by wrapping them.
 
+mod job_queue;
 mod links;
 pub mod mesh;
 mod monotonic;

@@ -1,5 +1,6 @@
 //! Threads for work that would hold up the validator's event loop.
 
+use crate::job_queue::JobQueue;
 use futures::channel::oneshot;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
@@ -7,7 +8,7 @@ use std::{
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     pin::pin,
-    sync::{Arc, mpsc},
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -77,8 +78,8 @@ pub fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
 
 /// Real threads.
 pub struct Threads {
-    prompt: mpsc::Sender<WorkerJob>,
-    check: mpsc::Sender<WorkerJob>,
+    prompt: JobQueue,
+    check: JobQueue,
     checkers: usize,
     /// It has no tasks: only its threads for blocking work are used.
     readers: Option<Runtime>,
@@ -127,8 +128,7 @@ impl Workers for Threads {
             Urgency::Prompt => &self.prompt,
             Urgency::Check => &self.check,
         };
-        // The threads end only when this sender is dropped.
-        let _ = pool.send(job);
+        pool.push(job);
     }
 
     fn checkers(&self) -> usize {
@@ -144,15 +144,13 @@ impl Workers for Threads {
     }
 }
 
-fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<WorkerJob>> {
-    let (sender, receiver) = mpsc::channel::<WorkerJob>();
-    let receiver = Arc::new(parking_lot::Mutex::new(receiver));
+fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<JobQueue> {
+    let queue = JobQueue::default();
     for _ in 0..threads {
-        let receiver = receiver.clone();
+        let jobs = queue.taker();
         thread::Builder::new().name(name.into()).spawn(move || {
             lower_priority(niceness);
-            let next = || receiver.lock().recv().ok();
-            while let Some(job) = next() {
+            for job in jobs {
                 // A broken invariant must stop the validator, not leave it half alive.
                 if catch_unwind(AssertUnwindSafe(job)).is_err() {
                     std::process::abort();
@@ -160,7 +158,7 @@ fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<mpsc::Sender<Wo
             }
         })?;
     }
-    Ok(sender)
+    Ok(queue)
 }
 
 fn lower_priority(niceness: i32) {
@@ -179,7 +177,7 @@ fn reads_that_never_end_leave_the_runtime_its_threads_for_the_disk() {
     let workers: Arc<dyn Workers> = Arc::new(Threads::start(1).unwrap());
     let main = runtime::Builder::new_current_thread().max_blocking_threads(1).enable_time().build();
     main.unwrap().block_on(async {
-        let (_release, held) = mpsc::channel::<()>();
+        let (_release, held) = std::sync::mpsc::channel::<()>();
         let read = async { spawn_blocking(move || held.recv()).await };
         assert!(read_apart(workers.clone(), read).now_or_never().is_none());
         let synced = timeout(std::time::Duration::from_secs(60), spawn_blocking(|| ())).await;
