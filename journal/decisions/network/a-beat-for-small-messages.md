@@ -1,0 +1,46 @@
+---
+summary: "A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. It was not tried on many machines."
+---
+
+# A beat for small messages and syncs
+
+**The problem.** Among 40 validators a small block took each 12.5 messages, in 11.2 writes. [With their reads and wakings](../../measurements/a-small-blocks-system-calls.md) those were about 11% of all CPU, and syncs 4% more.
+A connection writes whatever is queued when it wakes, and that was nearly always one message, even on a full machine.
+
+## What was built
+
+- **While a validator sends over 600 of the pipeline's messages a second, each connection writes them once in a beat of 25 ms.** The first in a beat goes at once. One timer serves all connections, and a message that waits wakes no thread.
+- **The relay chain's two lanes never wait,** nor do 12 KiB, a message that is under way, a grant or a ping. Each takes along whatever is waiting.
+- **After a sync that writers have shared or waited for, the next comes 25 ms later.** That holds for chunks, verdicts and quick votes. Whoever writes alone never waits, so a loop of single writes is as fast as before.
+
+Both are off below 16 validators. There a block takes few messages, and one exchange, such as a repair, could be all that keeps the beat on and would then be paced by it.
+The simulator has neither, since it has no sockets and its syncs cost no CPU.
+
+No rule changes: a message or a vote only leaves up to 25 ms later. Liars can keep an honest validator's beat on by asking it much, and that is all that it then costs.
+
+## What it gained
+
+One run each, in this order, on twelve cores of which compilers took about four. So the waits say little, and the counts more. Writes, syncs and CPU are for each block and validator.
+
+| | writes | syncs | CPU, ms | p50, p99, s |
+|---|---|---|---|---|
+| 16 validators, 75 blocks a second, before | 9.7 | 1.47 | 6.41 | 4.03, 7.21 |
+| with this stage's other changes | 9.4 | 1.43 | 6.14 | 4.08, 7.16 |
+| **and with the beat** | **6.8** | **1.21** | **5.99** | **2.98, 5.11** |
+| 40 validators, 150 blocks at once, before | 15.1 | 1.58 | 5.78 | 4.60, 5.54 |
+| **with the beat** | **13.3** | **1.35** | **5.12** | **4.48, 5.19** |
+| without it, while compilers took two thirds of the cores | 17.2 | 1.43 | 5.97 | 8.68, 62.9 |
+
+The last run broke the 60 s. The next one, with the beat, was at height 7 after 26 s and was stopped. We blame the machine for both, but did not repeat them.
+We did not separate the messages' gain from the syncs'.
+
+**Among 500 the beat will be on at the target's load, and we expect little of it.** A validator there sends each peer three messages a second, so only the requests of a burst meet in one beat.
+
+## Not built
+
+| option | why not |
+|---|---|
+| Pace the event loop | Every message would wait, also the only one for its peer |
+| Only put off the waking of a connection | It also writes when it has read, so two peers would keep each other writing |
+| A limit on each connection's writes | Among four calm validators the relay chain alone would reach it |
+| Holders answer two backers, and only one backer asks for quick votes | [Calculated before:](threads-on-small-machines.md#fewer-votes-not-built) 11% of the messages, for 0.12 s |
