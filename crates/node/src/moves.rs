@@ -6,7 +6,6 @@
 
 use crate::Config;
 use lattice_client::{Client, blocking};
-use lattice_names::is_plain_move;
 use lattice_net::Links;
 use lattice_protocol::{Genesis, Location, PhaseInfo, Signed, ValidatorIndex, ValidatorSet};
 use lattice_validator::Handle;
@@ -84,7 +83,7 @@ pub(crate) async fn follow(validator: &Handle, mesh: &dyn Links, config: &Config
     }
 }
 
-/// Where to call those who have moved in the epoch before. A turn's genesis keeps only some moves. Services
+/// Where to call those who have moved in the epoch before. A turn's genesis lacks late moves, and some others. Services
 /// file the others again, but without those validators the epoch may have no quorum for that.
 fn inherited(judge: &Client, earlier: &[Signed<Location>]) -> Vec<(ValidatorIndex, String)> {
     let epoch = judge.validator_set();
@@ -97,10 +96,8 @@ fn inherited(judge: &Client, earlier: &[Signed<Location>]) -> Vec<(ValidatorInde
         let signed = earlier.iter().find(|it| Some(it.body.validator) == *was)?;
         let (first, to) =
             (&epoch.member(validator)?.address, Location { validator, ..signed.body.clone() });
-        let is_followed = !is_plain_move(first, &to.address)
-            && to.flaw().is_none()
-            && signed.check(&old).is_ok()
-            && !judge.lacks_consent(&to);
+        let is_followed =
+            to.flaw().is_none() && signed.check(&old).is_ok() && !judge.lacks_consent(&to);
         Some((validator, if is_followed { to.address } else { first.clone() }))
     };
     (0..).zip(&seats.was).filter_map(moved).collect()
@@ -199,4 +196,26 @@ pub(crate) async fn find_heir(
         None => own.successor_at(hash, &apis).await.ok(),
         restored => restored,
     }
+}
+
+/// Bug 4560.
+#[cfg(test)]
+#[test]
+fn a_turn_inherits_a_move_of_the_port_that_its_charter_lacks() {
+    use lattice_protocol::{Digest, Succession, turn::SealedShares};
+    let old = lattice_relay::testing::Net::new(4, 0);
+    let place = |at| (at, (format!("11.0.0.{at}:1"), format!("http://11.0.0.{at}:2")));
+    let placed = old.validator_set.at((0..4).map(place));
+    let shares =
+        SealedShares { attempt: Digest::ZERO, locks: Vec::new(), sums: Default::default() };
+    let nonce = shares.digest();
+    let follows = Succession {
+        shares: Some(shares),
+        ..Succession::after(&placed, (0..4).map(Some).collect())
+    };
+    let turned = Genesis { nonce, follows: Some(follows), ..placed.genesis().clone() };
+    let to = Location::new(2, 1, "11.0.0.2:3".into(), "http://elsewhere.test".into());
+    let moved = Signed::new(&old.validator_set, &old.identity(2), to);
+    let judge = Client::new(ValidatorSet::new(turned).unwrap());
+    assert_eq!(inherited(&judge, &[moved]), [(2, "11.0.0.2:3".into())]);
 }
