@@ -12,7 +12,7 @@ The sum of their signatures is the *quick proof*. It is a finality proof, and th
 2. If a client waits there, on `/v1/blocks/{id}/quick-proof`, a backer shows the certificate to everybody.
 3. Each validator answers with its *quick vote*, and the backer adds a quorum of them up.
 
-If both backers lie, a third and one are silent or short of CPU, or the block is accused, no quick proof comes. The block then takes the usual way, and has lost no time.
+If both backers lie, a third and one are silent, or short of CPU while approvals take 5 s, or the block is accused, no quick proof comes. The block then takes the usual way, and has lost no time.
 
 ## The rule
 

@@ -33,7 +33,7 @@ Five collectors in a team gave 3.4 and 7.3, for 17% more duty messages. That is 
 
 - For each block, each validator gets two certificates, sends two votes, signs once and syncs about 2 kB. Among 600 on `small` its duty messages rose from 51 to 71 a second, and from 5 to 26 kB. Its event loop went from 3.2% busy to 3.4.
 - Hardly any certificate is verified twice. Sums that hold are remembered, and the relay chain mostly gets the one that the backers showed. With the proof, validators verified 1.04 for each block among 200 and 1.02 among 600, against 1.00 without. Uncalled checks make more certificates differ: up to 1.2 among 200, and 1.00 among 600.
-  But that pairing no longer shares a relay block's batch. Its CPU on crowded hosts was not measured. A starved validator declines.
+  But that pairing no longer shares a relay block's batch. Its CPU on crowded hosts was not measured. A validator declines [while it is short of CPU and approvals queue](../capacity/past-the-knee.md#the-quick-proofs-guard).
 - Uncalled checks cost a cheap block a quarter more checks. They are off on a machine that is overloaded, short of CPU or near its peers, and for a lent block. Their gain on `full-target` was not measured.
 - About 1,000 lines, without tests.
 

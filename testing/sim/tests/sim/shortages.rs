@@ -31,16 +31,29 @@ fn misses(text: &str, pace_ms: u32, equip: impl Fn(&mut Setup)) -> String {
     figures.misses(&script.scenario).join("; ")
 }
 
+fn on_a_crowded_host(seed: u64, liars: &str) -> String {
+    let chains = chains(12, 6000, 20_000, 4);
+    let calm =
+        format!("seed = {seed}\nduration_s = 24\nvalidators = 61\n{chains}\n[expect]\np99_s = 30");
+    misses(&format!("{calm}\n{liars}"), 1000, on_hosts(1, 0.75))
+}
+
+/// With no shortage rule it does. One seed can pass by chance.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "expected p99_s")] // Open bug 4700.
+fn a_crowded_host_keeps_its_limit_without_liars() {
+    for seed in [8, 1, 2, 3] {
+        assert_eq!(on_a_crowded_host(seed, ""), "");
+    }
+}
+
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "expected p99_s")] // Open bug 212.
 fn a_flood_of_disputes_keeps_its_limit_on_a_crowded_host() {
-    let chains = chains(12, 6000, 20_000, 4);
-    let calm =
-        format!("seed = 8\nduration_s = 24\nvalidators = 61\n{chains}\n[expect]\np99_s = 30");
-    assert!(misses(&calm, 1000, on_hosts(1, 0.75)).is_empty(), "it is late without liars");
     let liars = "[[adversaries]]\ncount = 20\nfrom_s = 6\nbehaviours = ['false-dispute']";
-    assert_eq!(misses(&format!("{calm}\n{liars}"), 1000, on_hosts(1, 0.75)), "");
+    assert_eq!(on_a_crowded_host(8, liars), "");
 }
 
 #[test]
