@@ -51,3 +51,8 @@ In light the p99s of the fast, heavy, standard and quiet chains were 6.5, 6.2, 6
 A shortage is still our guess for it, and this does not prove that: we did not play that build again.
 
 **In light, packets cost more than all of the validator's own work.** A validator writes to a socket 1,570 times a second, and asks for 530 chunks. The tunnel and its kernel threads take 0.61 cores, the threads that serve sockets 0.16, those that check signatures 0.14, and the event loop 0.13. The disk is flushed 260 times a second.
+
+## The second question
+
+What have the changes to signatures, polls, disputes and the first window gained at full size? Does [the beat](../decisions/network/a-beat-for-small-messages.md) help or hurt among 500, where each connection carries few messages? And does the target's load stay level, and bear a quarter failing at its peak?
+The beat was tried among 16, and the disputes only in a model among 200.
