@@ -36,6 +36,8 @@ The priority was the least of it. With the checks at the usual one, a burst of 4
 | with [the library's fix](bug-4680-a-backlog-multiplied-the-polls.md) too, while compilers ran on the validators' cores | 12 after 30 s | over 31 s |
 | **with all, on eight** | **2,552** | **12 s, in each of three bursts** |
 
+With 800 chains, two validators were killed for 20 s. The 540 blocks that waited were final within 10 s of their start, and the longest wait was 26 s, the outage included. That too is one run.
+
 We did not separate the last three fixes. The script needs its cores to itself: 1,024 idle gateways alone take two to three of their four, and checks still give way to any busy program on the validators' cores.
 
 **The cost.** Among four validators the limits grow only beyond 341 chains. With 1,024 a validator takes 6,144 connections, if that is no more than a quarter of its open files, and strangers can fill those with 128 KiB each.

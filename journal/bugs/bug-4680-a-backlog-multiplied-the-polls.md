@@ -17,6 +17,6 @@ Each new block asked for its chain's group while the last answer was still await
 **The cost.** A block that ends together with an ancestor which is over 4 s older learns of that two round trips later, and may get no quick proof. If all three watchers of a slow block are at liars who hold their polls, the next try comes after 4 s, and not 1.
 A queued block that the chain's terms refuse is told so once its parent is saved.
 
-**What is not shown.** The drill was not played on 32 cores with this. Hand-ins and idle connections still grow with the offered load. Without the last of the four changes, 60 chains at about twelve times a starved machine's knee held a level 5,000 files, where they had passed 7,300 and were still rising.
+**The drill can still run out of files.** It did with 300 chains and 40 validators, at 200 blocks a second on twelve shared cores, which is at least five times their knee. A question that gets no answer still goes to ever more validators, and hand-ins grow with the offered load. Three times the knee on 32 cores was not played. Without the last of the four changes, 60 chains at about twelve times a starved machine's knee held a level 5,000 files, where they had passed 7,300 and were still rising.
 
 **The tests** are `a_backlog_of_saved_blocks_gets_only_a_few_polls` and `a_chains_deliveries_share_their_questions_to_slow_validators`.

@@ -30,8 +30,10 @@ One run each, in this order, on twelve cores of which compilers took about four.
 | 40 validators, 150 blocks at once, before | 15.1 | 1.58 | 5.78 | 4.60, 5.54 |
 | **with the beat** | **13.3** | **1.35** | **5.12** | **4.48, 5.19** |
 | without it, while compilers took two thirds of the cores | 17.2 | 1.43 | 5.97 | 8.68, 62.9 |
+| without it, half an hour later | 13.8 | 1.42 | 5.65 | 4.96, 5.62 |
+| **with it, then** | **14.2** | **1.46** | **5.64** | **4.41, 5.18** |
 
-The last run broke the 60 s. The next one, with the beat, was at height 7 after 26 s and was stopped. We blame the machine for both, but did not repeat them.
+**So it gains under a steady load, and nothing that we could show in a burst.** One run broke the 60 s. The next one, with the beat and checks at niceness 3, was at height 7 after 26 s and was stopped. We blame the machine for both, since the repeats passed.
 We did not separate the messages' gain from the syncs'.
 
 **Among 500 the beat will be on at the target's load, and we expect little of it.** A validator there sends each peer three messages a second, so only the requests of a burst meet in one beat.
