@@ -155,7 +155,10 @@ impl<'a> Loop<'a> {
             self.core.handle(now_ms, Event::Links(links));
         }
         self.core.handle(now_ms, event);
-        home.warm.aim_at(self.core.first_backers());
+        // The edge can be an epoch ahead of the core, whose backers then have other numbers, or none.
+        if self.core.proven().is_some_and(|it| it.epoch() == home.site.validator_set.epoch()) {
+            home.warm.aim_at(self.core.first_backers());
+        }
         while let Some(action) = self.core.poll() {
             self.carry_out(action);
         }

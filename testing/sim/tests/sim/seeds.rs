@@ -82,6 +82,12 @@ fn a_damaged_disk_may_tell_again_of_a_post_that_has_lost() {
     play(&Plan::new(910_000_000_371)).unwrap();
 }
 
+/// Bug 4621. Eleven validators become four while a chain of large blocks keeps its connections warm.
+#[test]
+fn no_backer_of_an_earlier_epoch_is_kept_warm() {
+    play(&Plan::new(940_000_000_171)).unwrap();
+}
+
 #[test]
 fn a_seed_fails_when_a_block_waits_a_minute_with_a_quorum_that_is_well() {
     // No fault of a plan stops a sound network for so long, but disks this slow do.
