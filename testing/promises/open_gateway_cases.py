@@ -3,7 +3,6 @@
 import time
 
 from acts import bring_back
-from gateway_cases import stage
 from kept_mail_cases import begin
 from letter_cases import queue
 from net import Net
@@ -12,23 +11,6 @@ from registry import case
 from trust_cases import behind_one_proxy
 
 MESSAGES = 200
-
-
-@case("long", open_bug=4002)
-def confirmed_outlives_the_gateways_disk(net: Net) -> bool:
-    """A post gets 200 while no backer can be reached, and then its gateway's disk is lost (P49, P200)."""
-    begin(net, 86400)
-    net.register("a")
-    is_held = True
-    behind_one_proxy(net, lambda _, path, ask: (503, [], b"") if is_held and "/v1/hand-in" in path else ask(path))
-    gateway = net.gateway("a")
-    answer = net.ask(gateway, f"/v1/chains/a/blocks?parent={ZERO}", b"\0\0payment", timeout=100)
-    assert answer["status"] in (200, 202), answer
-    gateway.wipe()
-    is_held = False
-    bring_back([gateway])
-    print(answer["status"], "and then", end := stage(net, gateway, answer["got"]["id"], 20000))
-    return bool(answer["status"] == 202 or end == "final")
 
 
 def with_a_backlog(net: Net) -> tuple[Chain, str]:

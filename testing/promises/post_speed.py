@@ -48,7 +48,7 @@ def play(net: Net, seconds: float, query: str) -> None:
     while (left := end - time.monotonic()) > 0:
         time.sleep(max(0, len(posts) / 10 - (seconds - left)))
         answer = net.ask(gateway, f"/v1/chains/a/blocks?parent={parent}&{query}", b"\0\0" + os.urandom(16000))
-        if answer["status"] == 200:
+        if answer["status"] in (200, 202):
             parent = answer["got"]["id"]
             posts.append(answer["t"] - answer["t0"])
     report("round trips", pings)
@@ -59,7 +59,7 @@ def play(net: Net, seconds: float, query: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--query", default="", help="more for each post, such as current=false")
+    parser.add_argument("--query", default="", help="more for each post, such as current=false or wait=stored")
     args = parser.parse_args()
     net = Net(new_folder(), "post_speed")
     try:

@@ -4,20 +4,21 @@ from time import monotonic, sleep
 
 from acts import bring_back
 from failover_cases import standby_of
-from gateway_cases import limits, post
+from gateway_cases import limits, post, stage
 from kept_mail_cases import begin
 from letter_cases import give_archive, queue
 from net import Net
 from postman import ZERO, Chain, sending, until
 from queue_cases import end_of, slow_shop
 from registry import case
+from trust_cases import behind_one_proxy
 
 
 def lasting(ms: int) -> bytes:
     return b"N" + ms.to_bytes(4, "little")
 
 
-@case("long", open_bug=4540)
+@case("long")
 def a_repeats_time_is_kept(net: Net) -> bool:
     shop, tip = slow_shop(net)
     block = queue(shop, tip["id"], lasting(10_000), "")
@@ -29,7 +30,7 @@ def a_repeats_time_is_kept(net: Net) -> bool:
     return bool(end["stage"] != "final" or end["header"]["mail"]["time_ms"] == time_ms)
 
 
-@case("long", open_bug=4541)
+@case("long")
 def a_standby_keeps_what_states_nothing(net: Net) -> bool:
     shop, tip = slow_shop(net)
     assert net.until_stored(shop.gateway, queue(shop, tip["id"], lasting(15_000), ""))
@@ -42,7 +43,7 @@ def a_standby_keeps_what_states_nothing(net: Net) -> bool:
     return bool(end_of(shop, block)["stage"] == "final")
 
 
-@case("long", open_bug=4542)
+@case("long")
 def an_archive_knows_a_first_id(net: Net) -> bool:
     begin(net, 86400)
     shop = Chain(net, "a", "", "--burst", 1, "--cpu-ms", 200, "--fuel", 10**7, every_ms=3_600_000)
@@ -59,7 +60,7 @@ def an_archive_knows_a_first_id(net: Net) -> bool:
     return shop.call(f"/v1/blocks/{first}").status == 200
 
 
-@case("long", open_bug=4543)
+@case("long")
 def damage_brings_no_sender_back(net: Net) -> bool:
     begin(net, 86400)
     shop, spam = Chain(net, "shop", "bank,spam"), Chain(net, "spam", "")
@@ -80,7 +81,7 @@ def damage_brings_no_sender_back(net: Net) -> bool:
     return not takes_spam()
 
 
-@case("long", open_bug=4544)
+@case("long")
 def a_second_gateway_calls_a_ruled_body_final(net: Net) -> bool:
     """It is a race, which shows in about one post of fifty."""
     begin(net, 86400)
@@ -95,3 +96,21 @@ def a_second_gateway_calls_a_ruled_body_final(net: Net) -> bool:
         if (told := post(net, second, body, query))["stage"] != "final" and not told.get("at_least"):
             return False
     return True
+
+
+@case("long")
+def confirmed_outlives_the_gateways_disk(net: Net) -> bool:
+    """A post gets no 200 while no backer can be reached. After one, the disk may be lost (P49, P200; bug 4002)."""
+    begin(net, 86400)
+    net.register("a")
+    is_held = True
+    behind_one_proxy(net, lambda _, path, ask: (503, [], b"") if is_held and "/v1/hand-in" in path else ask(path))
+    gateway, path, body = net.gateway("a"), f"/v1/chains/a/blocks?parent={ZERO}&wait_ms=2000", b"\0\0payment"
+    queued = net.ask(gateway, path, body)
+    if queued["status"] != 202 or queued["got"]["stored"]:
+        return False
+    is_held = False
+    block = until("it is stored", lambda: (it := net.ask(gateway, path, body))["status"] == 200 and it["got"]["id"])
+    gateway.wipe()
+    bring_back([gateway])
+    return bool(block == queued["got"]["id"] and stage(net, gateway, block, 60000) == "final")
