@@ -11,4 +11,6 @@
 
 **The tests** are the client's in `deliveries/polls.rs`, and `a_starved_validator_works_on_quick_votes_until_approvals_queue`. Neither needs real time. A drill's report now gives its steady blocks a second.
 
+**The review's drill was not played again at its size.** [A small copy](../decisions/capacity/past-the-knee.md#on-real-processes-afterwards) on shared cores kept its throughput at twice and four times the knee, but three runs near the knee were a third lower.
+
 **The cost.** A full machine spends CPU on quick votes that it used to spare. Far past the knee, most blocks still get only the ruling.

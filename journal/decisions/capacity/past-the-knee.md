@@ -13,7 +13,7 @@ The simulator showed no loss: 16 validators on 1.5 cores finalized about 120 blo
 
 | suspect | what we counted, on 13 or 16 real validators | verdict |
 |---|---|---|
-| The library's polls | The API's threads took a fifth of all CPU, and the drill ran out of files. Every queued block asked its own questions, so they grew with the backlog | **The cause.** Only a chain's oldest blocks ask now |
+| The library's polls | The API's threads took a fifth of all CPU, and the drill ran out of files. Every queued block asked its own questions, so they grew with the backlog | **The likeliest cause,** but its fix was not timed by itself. Only a chain's oldest blocks ask now |
 | Surplus backers | 5.7 backings a block among 13 | **A wrong guess.** So small a network takes five on purpose, and they count as approvals. Among 16 it is 4.3 for each final block, which includes those of unfinished ones |
 | Refused hand-ins | 2 to 16 for each final block, and the fewest in a shortage | Each is refused before its check. Left |
 | Offers of saved blocks | No pairing among the API's largest items in the profile | Left |
@@ -33,6 +33,23 @@ Simulated, 61 validators on 0.75 cores, one run each:
 
 Each block has two backers, so 96 is all. Runs of this host differ by 3 s by chance.
 Before certificates were verified in batches, and with shortages switched off, having no guard cost 3.7 s there. So one stays for hosts that are far too small. It is [the slow lead's](surplus-checks-and-a-slow-lead.md#a-slow-lead) condition, which gives up time for CPU in the same way.
+
+## On real processes, afterwards
+
+Sixteen validators and 100 chains on four cores, with this round's cheaper signatures and fewer writes. Each drill ran for 25 to 36 s, and was stopped without waiting for its backlog. **Other drills shared those cores throughout,** so the validators got 2.5 to 3.6 of them, and these runs show only that nothing collapses.
+
+| offered, blocks a second | final a second, in two runs | with a quick proof | the longest wait from acceptance, s | the worst chain, of the mean |
+|---|---|---|---|---|
+| 20, which is about the knee | 19.9, 13.7 | 100%, 78% | 2.8, 10.1 | 0.87, 0.64 |
+| 25 | 13.4, 13.2 | 76%, 68% | 13.4, 13.4 | 0.76, 0.68 |
+| 40 | 19.6, 20.1 | 20%, 36% | 20.7, 16.4 | 0.39, 0.57 |
+| 80 | 19.8, 29.0 | 18%, 27% | 20.3, 17.8 | 0.48, 0.73 |
+
+The three runs under 14 got the fewest cores or about as few, but **a dip just past the knee is not ruled out.** The worst chain twice had under half of a mean of five or six blocks.
+While the landing check ran at a higher priority, 25 and 100 a second gave 11.8 and 11.0, and a wait of 32.7 s. How soon the calm wait is back was not measured.
+
+Simulated, three storms of `scenarios/granted` on half of their cores waited at most 4.8 s (`dispute-flood`), 9.7 (`cascade-heavy`) and 5.8 (`fetch-storm`) from acceptance. The last made 293 quick proofs, where 300 is all.
+The small copies of `second-crash` and `thin-links` miss their limits as before: a recovery of 14.7 s against 14.5, and 410 of 572 blocks against 396.
 
 ## Not kept
 
