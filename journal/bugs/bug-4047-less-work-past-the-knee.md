@@ -1,6 +1,6 @@
 # Bug 4047: past its limit the network does less, and quick proofs stop
 
-**Both causes that we found are fixed.** An outside review measured it on version 4, in single runs of 40 validators and 300 chains of small blocks. On 16 cores, 57 of 60 blocks a second became final, and 48 of 120. The share of quick proofs fell from 98% at 45 a second to 20% at 60, and to 1% at 120.
+**Fixed in part.** Throughput still dips just past the knee, and no test shows that. An outside review measured it on version 4, in single runs of 40 validators and 300 chains of small blocks. On 16 cores, 57 of 60 blocks a second became final, and 48 of 120. The share of quick proofs fell from 98% at 45 a second to 20% at 60, and to 1% at 120.
 
 **The causes** are [in the decision](../decisions/capacity/past-the-knee.md), with the suspects that were cleared.
 
@@ -11,6 +11,6 @@
 
 **The tests** are the client's in `deliveries/polls.rs`, and `a_starved_validator_works_on_quick_votes_until_approvals_queue`. Neither needs real time. A drill's report now gives its steady blocks a second.
 
-**The review's drill was not played again at its size.** [A small copy](../decisions/capacity/past-the-knee.md#on-real-processes-afterwards) on shared cores kept its throughput at twice and four times the knee, but three runs near the knee were a third lower.
+**The review's drill was not played again at its size.** [A small copy](../decisions/capacity/past-the-knee.md#on-real-processes-afterwards) on shared cores kept its throughput at twice and four times the knee, but just past the knee it was 6% lower on cores of its own, and a third lower on shared ones.
 
 **The cost.** A full machine spends CPU on quick votes that it used to spare. Far past the knee, most blocks still get only the ruling.

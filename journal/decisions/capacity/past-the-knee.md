@@ -45,7 +45,10 @@ Sixteen validators and 100 chains on four cores, with this round's cheaper signa
 | 40 | 19.6, 20.1 | 20%, 36% | 20.7, 16.4 | 0.39, 0.57 |
 | 80 | 19.8, 29.0 | 18%, 27% | 20.3, 17.8 | 0.48, 0.73 |
 
-The three runs under 14 got the fewest cores or about as few, but **a dip just past the knee is not ruled out.** The worst chain twice had under half of a mean of five or six blocks.
+The worst chain twice had under half of a mean of five or six blocks.
+
+**A dip just past the knee remains.** With the cores to themselves, one run each, 20, 25 and 30 a second gave 20.0, 18.7 and 19.1, with 100, 89 and 56% of quick proofs. The first left half a core idle, so the true knee is probably near 23. The other two began a shortage within 6 s. We suspect the checks' low priority, which is the last row below.
+
 While the landing check ran at a higher priority, 25 and 100 a second gave 11.8 and 11.0, and a wait of 32.7 s. How soon the calm wait is back was not measured.
 
 Simulated, three storms of `scenarios/granted` on half of their cores waited at most 4.8 s (`dispute-flood`), 9.7 (`cascade-heavy`) and 5.8 (`fetch-storm`) from acceptance. The last made 293 quick proofs, where 300 is all.
