@@ -17,7 +17,7 @@ Each check adds about 520 for its squarings, the generator and the last power. A
 | backer | 3 | a check of the saved certificate | 60 | 5 | batched in a burst |
 | checker | 18, 62 | a hash and a signing | 55 | 15 | the same |
 | collector or backer | 5 | a check of its sum of approvals | 100 | 8 | batched in a burst |
-| quick voter | all | a check of that certificate, alone at worst | up to 800 | up to 830 | 280 to 440 under load |
+| quick voter | all | a check of that certificate, alone at worst | up to 800 | up to 830 | 280 to 440 in batches of 50 to 16 |
 | quick voter | all | a hash and a signing | 120 | 120 | the same |
 | backer | 2 | a check of the quick proof | 40 | 3 | batched in a burst |
 | relay voter | all | a loop for the saved certificate, and two backings | 310 | 100 to 420 | about 120 among 40 |
@@ -62,6 +62,17 @@ These are all six together, one run each, when pacing still began after eight ba
 
 The first run also lasted longer, so that row flatters the change. **The calculated table promised half, and this run shows a quarter.** Among 12, views and the ten sums of each block are half of the BLS, and at that rate few sums queue.
 [The gate](../testing/gate.md), whose bursts have 15 blocks, did not move.
+
+**A short burst among 40 gained little.** These are 150 blocks at once on twelve cores that others were loading, in this order. That load moved the waits more than the change did, so the last row counts in a holder's signings, which are the same work in both.
+
+| | before | after | before | after |
+|---|---|---|---|---|
+| p99, s | 4.1 | 7.0 | 6.7 | 4.1 |
+| all CPU, s | 47 | 63 | 60 | 37 |
+| BLS on the workers, in hashes and signings for each block | 7.6 | 7.1 | 7.0 | 5.0 |
+
+Relay blocks and sums became cheaper. The certificates of quick votes did not, and are half of what is left there: a burst so short has only a few in each batch.
+Pacing now begins later still, so it gains only under a lasting load. The views' own checks took more than all of the workers', since these runs are mostly idle. The knee was not timed with this change alone.
 
 ## Wrong guesses, and what was not built
 
