@@ -11,6 +11,7 @@ use lattice_client::Error;
 use lattice_http::{Code, Problem, runs::Run, wire::BlockStatus};
 use lattice_producer::{Answer, Ask, Event};
 use lattice_protocol::{ChainName, Proof, RulingKind};
+use parking_lot::Mutex;
 use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -28,9 +29,19 @@ fn as_due(problem: Problem) -> Problem {
 /// A revival can meet only the last few, since each stops its chain for a trial.
 const LAPSES_KEPT: u64 = 16;
 
+/// Any reader can bring one, so an older one takes no later one's place, and none is written twice.
 fn write_lapse(folder: &Folder, home: &Path, proof: &Proof) -> Result<(), DiskError> {
-    let json = serde_json::to_vec(proof).expect("a proof is plain data");
-    folder.write(&home.join(format!("lapse-{}", proof.ruling.dropped % LAPSES_KEPT)), &json)
+    static TURN: Mutex<()> = Mutex::new(());
+    let path = home.join(format!("lapse-{}", proof.ruling.dropped % LAPSES_KEPT));
+    let _turn = TURN.lock();
+    let kept = crate::sealed::read(&path).ok().flatten();
+    let kept = kept.and_then(|json| serde_json::from_slice::<Proof>(&json).ok());
+    if kept
+        .is_some_and(|it| it.genesis == proof.genesis && it.ruling.dropped >= proof.ruling.dropped)
+    {
+        return Ok(());
+    }
+    folder.write(&path, &serde_json::to_vec(proof).expect("a proof is plain data"))
 }
 
 impl Gateway {
@@ -42,6 +53,13 @@ impl Gateway {
             if let Err(error) = self.on_disk(move |it| write_lapse(it, &home, &proof)).await {
                 tracing::warn!(%error, "cannot keep the proof of a lapse");
             }
+        }
+    }
+
+    /// The same for a proof that a reader is given, of a block that may have come by another hand.
+    pub(super) async fn keep_if_own_lapse(&self, proof: &Proof) {
+        if proof.header.chain == self.chain && proof.genesis == self.client.validator_set().hash() {
+            self.keep_if_lapse(proof).await;
         }
     }
 
@@ -172,7 +190,11 @@ fn the_proof_of_a_lapse_is_kept_in_the_data_directory() {
     let ruled = net.lapse(serial);
     let proof = net.proof(&ruled, 0);
     let folder = Folder::open(root.path(), &net.validator_set, &chain(0)).unwrap();
-    write_lapse(&folder, root.path(), &proof).unwrap();
-    let kept = crate::sealed::read(&root.path().join("lapse-1")).unwrap().unwrap();
-    assert_eq!(serde_json::from_slice::<Proof>(&kept).unwrap(), proof);
+    let mut later = proof.clone();
+    later.ruling.dropped += LAPSES_KEPT;
+    for (written, expected) in [(&proof, &proof), (&later, &later), (&proof, &later)] {
+        write_lapse(&folder, root.path(), written).unwrap();
+        let kept = crate::sealed::read(&root.path().join("lapse-1")).unwrap().unwrap();
+        assert_eq!(serde_json::from_slice::<Proof>(&kept).unwrap(), *expected);
+    }
 }

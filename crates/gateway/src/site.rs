@@ -8,7 +8,7 @@ use lattice_http::{
     Code, Problem,
     runs::Run,
     server::{Caller, Hint, Reads, Subject},
-    wire::{BlockStatus, ChainInfo, NodeStatus, Stage},
+    wire::{BlockStatus, ChainInfo, LAPSED, NodeStatus, Stage},
 };
 use lattice_protocol::{
     BlockId, ChainName, Digest, Header, Proof, QuickProof, RulesInfo, TimedRules,
@@ -81,7 +81,12 @@ impl Reads for Newest {
                 it.final_twin(&status).await?.as_ref().map_or(status, BlockStatus::ruled),
             )
         };
-        Ok(as_asked(self.by_any_id(id, read).await?, id))
+        let status = self.by_any_id(id, read).await?;
+        if status.chain == self.0.chain && status.reason.as_deref() == Some(LAPSED) {
+            // That puts its proof on disk.
+            _ = self.ruling(status.id, Duration::ZERO).await;
+        }
+        Ok(as_asked(status, id))
     }
 
     async fn bundle(&self, id: BlockId, caller: Caller) -> Result<Bytes, Problem> {
@@ -104,7 +109,9 @@ impl Reads for Newest {
             let id = it.present_id(id);
             it.kept_or_told(Subject::Block(id), || it.kept_proof(id), it.ruling(id, wait)).await
         };
-        self.by_any_id(id, read).await
+        let proof = self.by_any_id(id, read).await?;
+        self.0.newest().keep_if_own_lapse(&proof).await;
+        Ok(proof)
     }
 
     async fn quick_proof(&self, subject: Subject<'_>) -> QuickProof {

@@ -6,8 +6,8 @@ use crate::{
     stand_in::{Validators, no, until},
 };
 use axum::{Json, response::IntoResponse};
-use lattice_client::Code;
-use lattice_protocol::{Entry, Header};
+use lattice_client::{Code, wire::BlockStatus};
+use lattice_protocol::{Entry, Header, PlaceWitness, StageProof};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
@@ -99,5 +99,29 @@ async fn a_restart_builds_nothing_on_a_block_that_was_too_slow() {
         assert_eq!(status, 503, "{body}");
         backers_say(Code::TooSlow);
         assert_eq!(restarted.patiently(&query, "light").await.1["number"], 1);
+    }
+}
+
+/// Bug 4743.
+#[tokio::test]
+async fn a_lapse_that_a_reader_is_told_of_is_kept_whoever_made_the_block() {
+    let validators = Validators::start(4).await;
+    let mut net = validators.net();
+    net.step(&net.commitments_due());
+    let serial = net.include(&lattice_relay::testing::chain(0));
+    let ruled = net.lapse(serial);
+    let proof = net.proof(&ruled, 0);
+    let (id, witness) = (proof.ruling.block, PlaceWitness::Ruling(proof.clone().into()));
+    let stage = StageProof { header: proof.header.clone(), place: ruled.ruled[0].place(), witness };
+    validators.script(move |_, path| match path {
+        ["blocks", _, "ruling"] => Some(Json(&proof).into_response()),
+        ["blocks", _, "stage"] => Some(Json(&stage).into_response()),
+        ["blocks", _] => Some(Json(BlockStatus::ruled(&proof)).into_response()),
+        _ => None,
+    });
+    for part in ["/ruling", ""] {
+        let (gateway, path) = (validators.gateway().await, format!("/v1/blocks/{id}{part}"));
+        let told = until(async || Some(gateway.get(&path).await).filter(|it| it.0 != 503)).await;
+        assert!(told.0 == 200 && gateway.data.path().join("lapse-1").exists(), "{part}: {told:?}");
     }
 }
