@@ -13,7 +13,7 @@ Each was read by a tester who had written none of the changes. All are models, a
 | `key_changes.rs`, and the cases that use `gateway_cases.drop` | A dropped block keeps its bundle | A start on a disk that has a drop without its bundle |
 | `behind_a_twin`, `behind_a_twin_after_a_revival` | They now expect `final`, as bug 3031 needs | That a block which is dropped behind a twin frees its place |
 | `expiry.rs` | Two now expect `final`, as bug 4029 needs | A repeat on a parent that is both `expired` and the tip |
-| `stored_under_a_new_key`, `joined_under_a_new_key` | They get their drop from `queue drop` | That the drop took effect. This should be put back |
+| `stored_under_a_new_key`, `joined_under_a_new_key` | They get their drop from `queue drop` | That the drop took effect. That has since been put back |
 | `crowded_out.rs`, its test of 8 s | Seating all squatters and finality shared that time | Finality in 8 s. The block must be stored by then, which is before any squatter leaves, and be final in a minute |
 
 ## As strict, or stricter
@@ -42,4 +42,12 @@ Nobody else has read two changes to the helpers of the gateway's tests of follow
 ## The ten that a review expected to fail next
 
 Four were changed: `crowded_out.rs`, `lost_gateway.rs`, `strangers.rs`, and the Ethereum devnet's ports. The starvation behind the cases of quick proofs was [already fixed](../bugs/bug-4046-two-late-ticks.md), and the cases that kill after `wait=final` [had been played with late rulings](changed-tests-lead-4.md).
-**Not changed:** the two cases whose kill must beat a ruling, the two races in `exits.rs`, and the ranges of CPU time in `heavy.rs`. Nor were thousands of new seeds played.
+The rest were taken up later, and the changes await a second reader.
+
+| test | what was done |
+|---|---|
+| The two races in `exits.rs` | A relay holds the signed order until its rival has succeeded, so it always loses. It must exit with 1 and change nothing, and the same order must then succeed |
+| `quick_proof_outlasts_its_gateway` | If the gateway had the ruling on its disk before the kill, the case goes on to its next block, of at most eight. One must come back with its quick proof |
+| `revived_by_a_quick_proof` | Not changed. In 16 runs on crowded cores the ruling came 0.96 to 1.00 s after the quick proof, and the case only has to send seven signals |
+| The range of CPU time in `heavy.rs` | Not changed. It allows 40 to 800 ms of the reference core, and 40 runs on crowded cores gave 199 to 297 |
+| The seeds that come from the tree's hash | Thousands were not played, since each takes about 6 s of CPU. Run `new_seeds_keep_every_promise` on the very tree that is submitted |
