@@ -51,3 +51,20 @@ The rest were taken up later, and the changes await a second reader.
 | `revived_by_a_quick_proof` | Not changed. In 16 runs on crowded cores the ruling came 0.96 to 1.00 s after the quick proof, and the case only has to send seven signals |
 | The range of CPU time in `heavy.rs` | Not changed. It allows 40 to 800 ms of the reference core, and 40 runs on crowded cores gave 199 to 297 |
 | The seeds that come from the tree's hash | Thousands were not played, since each takes about 6 s of CPU. Run `new_seeds_keep_every_promise` on the very tree that is submitted |
+
+## The changes that came with the last fixes
+
+A model that had written none of these read their diffs.
+
+| test | what changed | verdict |
+|---|---|---|
+| Every case and act, through `early.py` | A post that names no wait asks for none, and the case sees its 202 as 200 | As strict about the gateway's disk: such an answer is the old 200, and the judge already held a 202 to the same rules. But hardly a case now meets the default wait. In the landing check the gateway's own tests and the tutorial do |
+| `tamper.py`'s sibling | Nothing, but the record now has 202 where it looked for 200 | It would have found no post in some records. Mended |
+| The Rust tests of gateways, the outside check and two Ethereum tests | They ask for `wait=received`, and demand 202 for 200 | As strict. No denial of a 200 was left that has become empty, and `crowds.rs` now refuses any success |
+| The outside check's judge | A 200 must be stored, and a fork may not get 202 | Stricter |
+| The simulator's checker, for bug 4620 | A gateway may tell again of a post that it called lost | Milder only after that gateway's disk was damaged or replaced |
+| The simulator's operator, for bug 4580 | It also forces a block past a lost rival that an answer names | As strict: it still forces nothing past a block with a certificate |
+| Three tests of a dispute's rounds | They pick their validator by its tranche | As strict. The pair "first round, highest tickets" no longer exists, and a new test covers the order |
+| `revived_before_arrivals` | It gives `--disk-lost` | As strict |
+| The cases of bugs 4019, 4482, 4520, 4521, 4561 and 4562 | Marks are off, or set-ups are truer | Stricter. `restored_homes_wait` is still expected to fail |
+| `revived_before_a_ruling`, `revived_by_a_quick_proof` | Not changed, but revivers now run pending blocks | **Milder.** They would pass without the lock or the proof. Only `migrate/src/tests/promised.rs` still shows that each alone is enough |
