@@ -24,7 +24,8 @@ impl Producer {
             self.looks.answer(began, answer.as_ref().map(drop).map_err(Clone::clone), now_ms);
         }
         if let Ask::Bundle(key, _) = ask {
-            self.note_reading(key, answer.is_ok());
+            // A repeat may have written the bundle anew since the read began. Nothing would read it again.
+            self.note_reading(key, answer.is_ok() || self.asks.is_answered(&ask));
         }
         match (ask, answer) {
             (_, Ok(Answer::Chain(proven))) => self.hear(proven, ask != Ask::News),

@@ -38,6 +38,11 @@ impl<K: Ord + Clone, V: Clone> Wants<K, V> {
         want.known.clone()
     }
 
+    /// Whether it has an answer that is no failure.
+    pub fn is_answered(&self, key: &K) -> bool {
+        self.0.get(key).is_some_and(|want| matches!(want.known, Some(Ok(_))))
+    }
+
     /// Keeps an answer, if there is one, without asking.
     pub fn keep(&mut self, key: &K) {
         self.0.get_mut(key).into_iter().for_each(|want| want.is_wanted = true);

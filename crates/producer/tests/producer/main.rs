@@ -6,6 +6,7 @@ mod disks;
 mod ends;
 mod envelopes;
 mod false_answers;
+mod late_reads;
 mod lost_disks;
 mod posts;
 mod quick;
