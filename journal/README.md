@@ -28,6 +28,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [argument-quick-proofs](decisions/approval/argument-quick-proofs.md) | The full argument for R24: the quick proof. |  |
 | [argument-seats](decisions/approval/argument-seats.md) | The full argument for R25: seats. |  |
 | [collectors](decisions/approval/collectors.md) | Assignments and approvals go to a few collectors, and only finished certificates reach the relay chain. |  |
+| [contradictions](decisions/approval/contradictions.md) | Each open dispute shows one liar, and so spares a vote in the others. Jurors go by their tickets, and a flood's collectors call for a bare quorum at once. |  |
 | [dispute-flood](decisions/approval/dispute-flood.md) | Validators check a disputed block in waves, so that false disputes cost less. |  |
 | [disputes](decisions/approval/disputes.md) | Only a signature on the losing side is punished, and an upheld block counts as approved. |  |
 | [early-beacon](decisions/approval/early-beacon.md) | The early beacon share is safe if it signs the view, but it has five traps, and is not built yet. |  |
@@ -42,8 +43,10 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [quick-proof](decisions/approval/quick-proof.md) | A quorum signs the approved block |  |
 | [running-and-queued-checkers](decisions/approval/running-and-queued-checkers.md) | A collector's stall timer counts the block's run, and a stream of late approvals counts on uneven links. The heaviest cascade remains. |  |
 | [seats](decisions/approval/seats.md) | A large block's header is drawn while its bundle uploads. Forfeits bound the free tries, and seats spend nothing. |  |
+| [signatures-in-batches](decisions/approval/signatures-in-batches.md) | A block's sums are checked once and in batches, and no batch takes more pairings than there are validators. No rule or format changed. |  |
 | [slow-backers](decisions/approval/slow-backers.md) | In a very small network, collectors called up to eleven more checkers when a backer was half a second late. They now wait for one run's time. That ends most of the waste, but `heavy` still needs fast cores. |  |
 | [summed-approvals](decisions/approval/summed-approvals.md) | Approvals are summed and tickets stratified, which costs CPU and saves most of the relay chain's bytes |  |
+| [the-references-tail](decisions/approval/the-references-tail.md) | The reference's slowest blocks were those of its first burst, so a large network's first window now fits its stated link. Little else is left in a check. |  |
 | [the-slowest-checkers](decisions/approval/the-slowest-checkers.md) | On real machines a burst's tail was its third-slowest checker. Three more are called, called tickets no longer come last, and an idle machine always checks ahead. |  |
 | [against-polkadot](decisions/approval/against-polkadot.md) | We keep our way of adding checkers: it beats Polkadot's against no-shows, though it loses when validators just vanish. | Measured on escalation, and not repeated. |
 | [escalation](decisions/approval/escalation.md) | The relay chain opens more tranches when too few checkers answer. | **Replaced** by [collectors](decisions/approval/collectors.md). |
@@ -69,6 +72,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [a-shortage-measures-anew](decisions/capacity/a-shortage-measures-anew.md) | A shortage held the machines to what had been offered before it. Now it measures them from its own beginning, and ends when it holds nobody back. |  |
 | [admission](decisions/capacity/admission.md) | The relay chain keeps a budget for work in flight, and under overload chains take turns. It is **replaced** by [admission-window](decisions/capacity/admission-window.md). |  |
 | [admission-window](decisions/capacity/admission-window.md) | Each chain has a window, which a backer applies while it sees overload for itself. |  |
 | [argument-capacity](decisions/capacity/argument-capacity.md) | The full argument for R1 and R2, and the details of terms, workers, lending and shortages. |  |
@@ -77,6 +81,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [fair-share](decisions/capacity/fair-share.md) | The scheduler alone decides which chain's check runs next, and how much each may hold. |  |
 | [lending](decisions/capacity/lending.md) | The relay chain lends idle capacity in turns, from a pool that counts every chain's credit as used. |  |
 | [one-credit](decisions/capacity/one-credit.md) | One credit, which overloaded backers cut by the predicted delay |  |
+| [past-the-knee](decisions/capacity/past-the-knee.md) | Where the work goes past the load that the machines carry, why quick proofs stopped at it, and three cures that were not kept. |  |
 | [runs-thrown-away](decisions/capacity/runs-thrown-away.md) | On slow machines, backers threw half-done runs away, and the pace took a long run for a queue. The pace is mended, and the runs are not. |  |
 | [shortage](decisions/capacity/shortage.md) | When a majority is busy, the relay chain grants turns by what has lately become final. The pace is deleted. |  |
 | [surplus-checks-and-a-slow-lead](decisions/capacity/surplus-checks-and-a-slow-lead.md) | Under overload, surplus checks and relay blocks gave way to nothing. Now they give way to needed checks. |  |
@@ -129,6 +134,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [retired-keys](decisions/epochs-and-versions/retired-keys.md) | What a later genesis believes of an earlier epoch |  |
 | [revivals](decisions/epochs-and-versions/revivals.md) | A stopped network's keys close it, for a successor that keeps all they can show |  |
 | [revivals-and-quick-proofs](decisions/epochs-and-versions/revivals-and-quick-proofs.md) | A revival keeps every block that has a certificate, and runs none |  |
+| [saved-blocks-in-a-revival](decisions/epochs-and-versions/saved-blocks-in-a-revival.md) | A revival runs the blocks that were saved and not approved |  |
 | [switching-on-a-rule](decisions/epochs-and-versions/switching-on-a-rule.md) | Switching on a new rule of the relay chain |  |
 | [the-line](decisions/epochs-and-versions/the-line.md) | The line: a block's lasting name |  |
 | [turns](decisions/epochs-and-versions/turns.md) | Validators change by a roll, and a few of them deal the next key on the relay chain |  |
@@ -160,6 +166,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [the-core-in-full](decisions/gateway/the-core-in-full.md) | The gateway's core in full: its actions, its records, and what each answer rests on. |  |
 | [the-log-on-disk](decisions/gateway/the-log-on-disk.md) | Each record of the gateway's log is a file that never changes, and files share their syncs. The simulator's log is still a SegmentStore. |  |
 | [votes-name-the-producer](decisions/gateway/votes-name-the-producer.md) | An availability vote names the producer's key |  |
+| [what-200-means](decisions/gateway/what-200-means.md) | A post gets 200 only once validators hold its block |  |
 | [what-is-not-on-the-core](decisions/gateway/what-is-not-on-the-core.md) | The library shares the core's delivery of one block, and not its queue. The gateway's mail keeps its own files. |  |
 | [what-mail-removes](decisions/gateway/what-mail-removes.md) | Each file that the gateway's mail or the payments producer removes or overwrites |  |
 | [what-no-gateway-can-mend](decisions/gateway/what-no-gateway-can-mend.md) | Three known issues of gateways and messages, and why no change to a gateway removes them. |  |
@@ -170,6 +177,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [a-beat-for-small-messages](decisions/network/a-beat-for-small-messages.md) | A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. It was not tried on many machines. |  |
 | [first-mile](decisions/network/first-mile.md) | The client owns its sockets: it asks for BBR, stripes uploads where it gets none, and races a new connection against one that has stalled. |  |
 | [https](decisions/network/https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
 | [mesh](decisions/network/mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
@@ -247,6 +255,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
+| [a-small-blocks-system-calls](measurements/a-small-blocks-system-calls.md) | What a small block costs among 40 validators in writes, syncs, requests and workers. No cause is over a ninth of the CPU, and two ways to spare workers' starts were dropped. |  |
 | [baseline](measurements/baseline.md) | Changes are compared with the first commit that ran end to end, on one scenario. |  |
 | [broken-minutes](measurements/broken-minutes.md) | Runs on real processes that broke the 60 s, up to the first release |  |
 | [churn](measurements/churn.md) | An hour of faults is run with a short retention, to show that waits, handles and the heap stay level. |  |

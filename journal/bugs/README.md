@@ -649,7 +649,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [2872](bug-2872-no-backers-from-one-draw.md) | A read could name no backers while a third of the validators answered. | fixed |
 | [2873](bug-2873-a-lock-that-a-child-still-held.md) | A gateway refused its own folder while a lock was about to end. | fixed |
 | [2900](bug-2900-hosts-read-the-relay-chain-slowly.md) | Some hosts of a drill ended 20 to 40 s after the others. | fixed |
-| [2901](bug-2901-fast-chains-fall-behind-on-full-machines.md) | On full machines, chains with four blocks a second fall behind. | **open** |
+| [2901](bug-2901-fast-chains-fall-behind-on-full-machines.md) | On full machines, chains with four blocks a second fall behind. | fixed |
 | [2940](bug-2940-a-flood-began-a-shortage.md) | A flood of false disputes began a shortage on machines that had room. | fixed |
 | [2960](bug-2960-a-revival-that-never-agrees.md) | Revivers could refuse every choice, even their own. | fixed |
 | [2980](bug-2980-a-refused-post-was-offered-again.md) | After a power cut, a gateway offered a block whose post it had called lost. | fixed |
@@ -661,9 +661,9 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [3031](bug-3031-a-queue-behind-a-twin.md) | A failover can drop queued blocks of a chain with messages. | fixed |
 | [3032](bug-3032-a-lost-bundle-gets-410.md) | A bundle that a revival has lost gets 410 within its day. | fixed |
 | [4001](bug-4001-a-wrong-key-empties-the-queue.md) | One start with a wrong key deletes the queue. | fixed |
-| [4002](bug-4002-a-200-rests-on-one-disk.md) | A block that got 200 is lost with one disk. | **open** |
+| [4002](bug-4002-a-200-rests-on-one-disk.md) | A block that got 200 is lost with one disk. | fixed |
 | [4003](bug-4003-an-outage-drops-a-timed-block.md) | An outage drops a block that reads the time, and its descendants. | fixed |
-| [4004](bug-4004-a-late-revival-drops-a-queued-taker.md) | A revival after over a day drops queued blocks that take a message. | **fixed in part** |
+| [4004](bug-4004-a-late-revival-drops-a-queued-taker.md) | A revival after over a day drops queued blocks that take a message. | fixed |
 | [4005](bug-4005-a-dropped-parent-that-was-final.md) | A migrated gateway dropped queued blocks whose parent was final. | fixed |
 | [4006](bug-4006-a-measured-block-lapses.md) | A sound block lapses, because its gateway measured too short a time. | fixed |
 | [4007](bug-4007-another-envelope-under-an-id.md) | A standby keeps another envelope under a block's id. | fixed |
@@ -678,8 +678,8 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4016](bug-4016-prove-missed-a-final-block.md) | `migrate prove` missed a block that the gateway had called final. | fixed |
 | [4017](bug-4017-exported-proofs-verified-nowhere.md) | After a change of validators, `migrate export` wrote proofs that nothing verified. | fixed |
 | [4018](bug-4018-export-after-a-power-cut.md) | After a power cut, `migrate export` left out the last final blocks in silence. | fixed |
-| [4019](bug-4019-a-revival-frees-a-saved-blocks-place.md) | A revival gives a saved block's place to a sibling. | **open** |
-| [4020](bug-4020-stored-blocks-are-not-listed-after-a-revival.md) | After a revival, a gateway on an empty disk signs siblings of stored blocks. | **open** |
+| [4019](bug-4019-a-revival-frees-a-saved-blocks-place.md) | A revival gives a saved block's place to a sibling. | fixed |
+| [4020](bug-4020-stored-blocks-are-not-listed-after-a-revival.md) | After a revival, a gateway on an empty disk signs siblings of stored blocks. | fixed |
 | [4021](bug-4021-moves-hid-a-revived-epochs-bundles.md) | Once all validators had moved, bundles from before a revival got 503. | fixed |
 | [4022](bug-4022-an-older-tip.md) | Other servers gave an older tip after `wait=final`. | fixed |
 | [4023](bug-4023-an-inbox-behind-a-quick-proof.md) | An inbox missed the message of a block that `submit` called final. | fixed |
@@ -694,7 +694,7 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4032](bug-4032-trust-epoch-null.md) | `trustEpoch: null` trusted every retired epoch. | fixed |
 | [4033](bug-4033-ready-with-a-dead-disk.md) | A validator with a dead disk stayed ready. | fixed |
 | [4034](bug-4034-one-cause-hides-another.md) | On a full disk, a gateway's `/readyz` hides a lost block. | fixed |
-| [4035](bug-4035-full-disks-are-not-named.md) | A team is not told that the validators' disks are full. | **fixed in part** |
+| [4035](bug-4035-full-disks-are-not-named.md) | A team is not told that the validators' disks are full. | fixed |
 | [4036](bug-4036-other-rules-for-a-hash.md) | `rules?hash=` gave another module with 200. | fixed |
 | [4037](bug-4037-a-removed-sender.md) | Blocks still take the letters of a chain that was removed from `--senders`. | fixed |
 | [4038](bug-4038-a-migrated-queue-was-not-listed.md) | `gateway queue` did not see a migrated queue. | fixed |
@@ -704,14 +704,14 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4042](bug-4042-no-answer-after-a-half-close.md) | A client that shut its sending side after a post's body got no answer. | fixed |
 | [4043](bug-4043-a-post-signed-without-end.md) | A gateway signs one block without end, and eats all memory. | fixed |
 | [4044](bug-4044-readers-deadlock-an-archive.md) | Readers of history deadlocked an archive, which stayed ready. | fixed |
-| [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | **fixed in part** |
+| [4045](bug-4045-many-chains-lock-the-loop.md) | Many chains locked the validators' event loops. | fixed |
 | [4046](bug-4046-two-late-ticks.md) | Two late ticks ended a validator's quick votes. | fixed |
-| [4047](bug-4047-less-work-past-the-knee.md) | Past its limit the network does less, and quick proofs stop. | **open** |
+| [4047](bug-4047-less-work-past-the-knee.md) | Past its limit the network does less, and quick proofs stop. | **fixed in part** |
 | [4048](bug-4048-a-start-reads-the-backlog.md) | A restarted sender's next block waits for all its untaken messages to be fetched. | **open** |
 | [4049](bug-4049-submit-waits-for-a-silent-validator.md) | One silent validator holds `submit --senders` up for over 60 s. | **open** |
 | [4050](bug-4050-a-slow-disk-fills-the-memory.md) | A slow disk took a validator past its stated memory. | fixed |
 | [4051](bug-4051-a-slow-archive-grows-the-queue.md) | An archive that is slower than its chain grows the gateway's queue without bound. | fixed |
-| [4052](bug-4052-a-false-second-process.md) | A restarted validator takes itself for a second process. | **open** |
+| [4052](bug-4052-a-false-second-process.md) | A restarted validator takes itself for a second process. | fixed |
 | [4053](bug-4053-a-page-that-vanishes.md) | Anybody could take over the Solidity verifier. | fixed |
 | [4054](bug-4054-retired-keys-finalize-a-block.md) | The Ethereum node calls a block final on retired keys. | fixed |
 | [4055](bug-4055-the-node-deletes-its-blocks.md) | The Ethereum node deletes its blocks if one small file is missing. | fixed |
@@ -790,15 +790,30 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4463](bug-4463-rules-lost-after-a-start-in-an-outage.md) | After a start during an outage, damaged rules were lost at the next upgrade. | fixed |
 | [4480](bug-4480-a-revivals-backup-counted-as-notes.md) | The backup that follows a revival got past the guard against closed epochs. | fixed |
 | [4481](bug-4481-older-backups-counted-as-notes.md) | Backups from before the hand-over to version 5 revived the closed epoch. | fixed |
-| [4482](bug-4482-a-latecomer-runs-the-stopped-epoch.md) | A latecomer whose service started first keeps running the stopped epoch's validator. | **open** |
-| [4520](bug-4520-an-unmounted-disk-counts-as-lost.md) | `migrate join` takes a disk that is not mounted for a lost one. | **open** |
-| [4521](bug-4521-restored-homes-revive-a-closed-epoch.md) | Whole homes that are restored from before a turn can revive the closed epoch. | **open** |
-| [4540](bug-4540-a-repeats-time-is-not-kept.md) | A body becomes final with another time than a repeat has stated. | **open** |
-| [4541](bug-4541-a-standby-drops-a-timed-block.md) | A standby drops a block of which nothing was stated. | **open** |
-| [4542](bug-4542-a-first-id-is-forgotten.md) | An archive calls the first id of a final block unknown. | **open** |
-| [4543](bug-4543-damage-brings-a-sender-back.md) | Damage to `mail/senders` brings a removed sender back. | **open** |
-| [4544](bug-4544-a-repeat-misses-a-ruling.md) | A second gateway calls a ruled body `included`. | **open** |
-| [4560](bug-4560-a-new-port-and-url-stop-turns.md) | Moves of the mesh's port and the API's host can stop all turns. | **open** |
-| [4561](bug-4561-a-move-from-a-backup-is-lost.md) | `lattice move` on a restored backup reports success, and the live epoch never follows. | **open** |
-| [4562](bug-4562-a-sound-key-is-called-damaged.md) | `lattice move` calls a backup's sound key damaged. | **open** |
-| [4580](bug-4580-a-lost-rival-is-not-named.md) | A post is told to wait for a rival that its gateway has lost. | **open** |
+| [4482](bug-4482-a-latecomer-runs-the-stopped-epoch.md) | A latecomer whose service started first keeps running the stopped epoch's validator. | fixed |
+| [4520](bug-4520-an-unmounted-disk-counts-as-lost.md) | `migrate join` takes a disk that is not mounted for a lost one. | fixed |
+| [4521](bug-4521-restored-homes-revive-a-closed-epoch.md) | Whole homes that are restored from before a turn can revive the closed epoch. | **fixed in part** |
+| [4540](bug-4540-a-repeats-time-is-not-kept.md) | A body becomes final with another time than a repeat has stated. | fixed |
+| [4541](bug-4541-a-standby-drops-a-timed-block.md) | A standby drops a block of which nothing was stated. | fixed |
+| [4542](bug-4542-a-first-id-is-forgotten.md) | An archive calls the first id of a final block unknown. | fixed |
+| [4543](bug-4543-damage-brings-a-sender-back.md) | Damage to `mail/senders` brings a removed sender back. | fixed |
+| [4544](bug-4544-a-repeat-misses-a-ruling.md) | A second gateway calls a ruled body `included`. | fixed |
+| [4560](bug-4560-a-new-port-and-url-stop-turns.md) | Moves of the mesh's port and the API's host can stop all turns. | fixed |
+| [4561](bug-4561-a-move-from-a-backup-is-lost.md) | `lattice move` on a restored backup reports success, and the live epoch never follows. | fixed |
+| [4562](bug-4562-a-sound-key-is-called-damaged.md) | `lattice move` calls a backup's sound key damaged. | fixed |
+| [4580](bug-4580-a-lost-rival-is-not-named.md) | A post is told to wait for a rival that its gateway has lost. | fixed |
+| [4600](bug-4600-a-latecomer-is-asked-once.md) | A case asked a validator once, before it had caught up. | fixed |
+| [4601](bug-4601-a-refusal-ends-the-next-request.md) | The Ethereum node hung up on a request that was too large. | fixed |
+| [4602](bug-4602-three-tests-that-failed-by-chance.md) | Three more tests of the landing check could fail by chance. | fixed |
+| [4603](bug-4603-a-late-read-loses-a-bundle-again.md) | A gateway waited for good for a bundle that had been posted again. | fixed |
+| [4620](bug-4620-the-simulator-expects-a-rotten-disk-to-remember.md) | The simulator expects a damaged disk to remember a loss. | fixed |
+| [4621](bug-4621-the-simulator-warms-a-backer-that-is-gone.md) | The simulator sends to a backer that the new epoch lacks. | fixed |
+| [4640](bug-4640-a-revival-made-a-lapsed-block-final.md) | A revival made a lapsed block final. | **fixed in part** |
+| [4641](bug-4641-compiled-code-was-anybodys.md) | Whoever could write in the folder of compiled rules decided verdicts. | fixed |
+| [4660](bug-4660-a-block-waits-for-its-second-backer.md) | A block that one backer has taken waits long for a second. | fixed |
+| [4680](bug-4680-a-backlog-multiplied-the-polls.md) | A backlog multiplied the library's polls. | fixed |
+| [4700](bug-4700-a-shortage-on-a-slow-relay-chain.md) | Where a block's way takes 12 s without any queue, a shortage lowers throughput. | **open** |
+| [4740](bug-4740-a-bare-start-counted-as-a-disk.md) | A start on a bare mount point made it count as a whole disk. | fixed |
+| [4741](bug-4741-a-stored-parent-was-refused.md) | After a revival, a post on a stored parent got 404. | fixed |
+| [4742](bug-4742-an-import-lost-earlier-proofs.md) | An import lost some proofs of an earlier epoch. | fixed |
+| [4743](bug-4743-a-lapse-of-another-hands-block-is-not-kept.md) | A gateway keeps the proof of a lapse only for a block that it delivers. | fixed |
