@@ -1,6 +1,6 @@
 # Bug 4603: a gateway waited for good for a bundle that had been posted again
 
-**Fixed.** A loop of the landing check's cases found it, in one run of `long_gap_across_a_change`.
+**Fixed.** A loop of the landing check's cases found it, in 2 of 13 runs of `long_gap_across_a_change`.
 
 **How it showed.** A gateway had lost three bundles, and its team posted them again. Each was taken and written. The gateway still said that its disk lacked the first, and stayed unready until the case gave up after 90 s.
 

@@ -58,7 +58,7 @@ A model that had written none of these read their diffs.
 
 | test | what changed | verdict |
 |---|---|---|
-| Every case and act, through `early.py` | A post that names no wait asks for none, and the case sees its 202 as 200 | As strict about the gateway's disk: such an answer is the old 200, and the judge already held a 202 to the same rules. But hardly a case now meets the default wait. In the landing check the gateway's own tests and the tutorial do |
+| Every case and act, through `early.py` | A post that names no wait asks for none, and the case sees its 202 as 200 | As strict about the gateway's disk: such an answer is the old 200, and the judge already held a 202 to the same rules. But hardly a case now meets the default wait. In the landing check one test of the gateway pins it |
 | `tamper.py`'s sibling | Nothing, but the record now has 202 where it looked for 200 | It would have found no post in some records. Mended |
 | The Rust tests of gateways, the outside check and two Ethereum tests | They ask for `wait=received`, and demand 202 for 200 | As strict. No denial of a 200 was left that has become empty, and `crowds.rs` now refuses any success |
 | The outside check's judge | A 200 must be stored, and a fork may not get 202 | Stricter |
