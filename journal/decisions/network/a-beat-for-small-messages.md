@@ -1,5 +1,5 @@
 ---
-summary: "A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. It was not tried on many machines."
+summary: "A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. Among 500 it spared no write, so large networks have none."
 ---
 
 # A beat for small messages and syncs
@@ -13,7 +13,7 @@ A connection writes whatever is queued when it wakes, and that was nearly always
 - **The relay chain's two lanes never wait,** nor do 12 KiB, a message that is under way, a grant or a ping. Each takes along whatever is waiting.
 - **After a sync that writers have shared or waited for, the next comes 25 ms later.** That holds for chunks, verdicts and quick votes. Whoever writes alone never waits, so a loop of single writes is as fast as before.
 
-Both are off below 16 validators. There a block takes few messages, and one exchange, such as a repair, could be all that keeps the beat on and would then be paced by it.
+Both are off from 200 validators on, and below 16. Below 16 a block takes few messages, and one exchange, such as a repair, could be all that keeps the beat on and would then be paced by it.
 The simulator has neither, since it has no sockets and its syncs cost no CPU.
 
 No rule changes: a message or a vote only leaves up to 25 ms later. Liars can keep an honest validator's beat on by asking it much, and that is all that it then costs.
@@ -36,7 +36,8 @@ One run each, in this order, on twelve cores of which compilers took about four.
 **So it gains under a steady load, and nothing that we could show in a burst.** One run broke the 60 s. The next one, with the beat and checks at niceness 3, was at height 7 after 26 s and was stopped. We blame the machine for both, since the repeats passed.
 We did not separate the messages' gain from the syncs'.
 
-**Among 500 the beat will be on at the target's load, and we expect little of it.** A validator there sends each peer three messages a second, so only the requests of a burst meet in one beat.
+**[Among 500](../../measurements/version-5-on-500-machines.md#the-second-table) it spared no write,** since a validator there sends each peer three messages a second. It spared a fifth to a third of the flushes and no CPU, and both p99s were 0.1 to 0.2 s longer with it, in one run each.
+So we took it out of large networks. The limit of 200 is where other rules of a large network begin. No size between 40 and 500 was measured.
 
 ## Not built
 

@@ -7,6 +7,7 @@
 use crate::Lane;
 use std::{
     convert::Infallible,
+    ops::Range,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -19,8 +20,9 @@ pub const BEAT: Duration = Duration::from_millis(25);
 /// A validator is busy if it sends so many messages that could wait within so many beats.
 const BUSY_MESSAGES: usize = 150;
 const BUSY_BEATS: u32 = 10;
-/// With fewer, a block takes few messages, and one exchange with a peer can be all that it is busy with.
-pub const LEAST_FOR_A_BEAT: usize = 16;
+/// Among fewer validators a block takes few messages, and one exchange with a peer can be all that one is busy
+/// with. Among more, two messages for one peer seldom meet in a beat, so it would only delay them.
+pub const SIZES_WITH_A_BEAT: Range<usize> = 16..200;
 
 pub fn may_wait(lane: Lane) -> bool {
     matches!(lane, Lane::Duty | Lane::Bulk)
