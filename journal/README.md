@@ -177,7 +177,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 
 | file | what it says | since then |
 |---|---|---|
-| [a-beat-for-small-messages](decisions/network/a-beat-for-small-messages.md) | A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. It was not tried on many machines. |  |
+| [a-beat-for-small-messages](decisions/network/a-beat-for-small-messages.md) | A busy validator writes small messages and shares its syncs once in 25 ms. Among 16 that spared 30% of the writes and 15% of the syncs. Among 500 it spared no write, so large networks have none. |  |
 | [first-mile](decisions/network/first-mile.md) | The client owns its sockets: it asks for BBR, stripes uploads where it gets none, and races a new connection against one that has stalled. |  |
 | [https](decisions/network/https.md) | Servers speak HTTPS themselves, and their reads are open to browsers |  |
 | [mesh](decisions/network/mesh.md) | We wrote our own network layer, which takes a thirteenth of the library's memory. |  |
@@ -356,6 +356,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [review-of-the-curves](reviews/review-of-the-curves.md) | Review of the host function `curve` |  |
 | [review-of-the-glance-and-followers](reviews/review-of-the-glance-and-followers.md) | Review of the glance, quick proofs at a gateway, followers and measured times |  |
 | [the-findings-replayed](reviews/the-findings-replayed.md) | The faults that users found in the first release, replayed |  |
+| [the-first-fixes-of-version-5](reviews/the-first-fixes-of-version-5.md) | What the first stage of the bug round fixed and left, its testers, and what its fixes cost. |  |
 | [the-long-tier-in-parts](reviews/the-long-tier-in-parts.md) | The long tier, played in pieces |  |
 | [the-operators-guides-followed](reviews/the-operators-guides-followed.md) | The operators' guides and the upgrades, tried before version 4 |  |
 | [the-shortages-tests-seen-to-fail](reviews/the-shortages-tests-seen-to-fail.md) | Each test of the shortage rule against a fault that was planted for it. One simulated test misses its fault. |  |

@@ -1,86 +1,92 @@
-# Hand-over after the first stage of the bug round
+# Hand-over after the second stage of the bug round
 
-This stage landed the work that the landing check had refused twice, gave it the formats of [version 5](decisions/epochs-and-versions/version-5.md), and fixed the worst bugs of an outside review of version 4. It began no work on speed. [The known issues](../docs/known-issues.md) list what is open, and [each bug has a page](bugs/README.md) with its test and its cost.
+This stage was for the limits and speed, and went on with losses and wrong answers. The landing check had refused [the first stage](reviews/the-first-fixes-of-version-5.md) too, for [a case that asked a starting validator only once](bugs/bug-4600-a-latecomer-is-asked-once.md). Both stages are version 5, which is not released yet.
+[The known issues](../docs/known-issues.md) list what is open, and [each bug has a page](bugs/README.md) with its test and its cost.
 
 ## Open losses and wrong answers
 
 | bug | what happens | was a fix tried? |
 |---|---|---|
-| 4002 | A block that got 200 is lost with its gateway's disk | No |
-| 4013 | An archive that was down for a day, and has no source, misses blocks | No |
-| 4019, 4020 | A revival frees the place of a saved or stored block | No |
-| 4004 | After a revival of over a day, a gateway that was moved from version 3 drops blocks that take a message | It is fixed for later gateways |
-| 4520 | `migrate join` takes an unmounted disk for a lost one | None was found that keeps version 4's steps |
-| 4521 | Whole homes that are restored from before a turn can revive a closed epoch, and fork | No. Three other ways there are closed |
-| 4540 to 4544 | Around preparing a block again: a repeat's stated time is not kept, a standby drops a timed block, and a first id is forgotten. Damage brings a sender back, and a repeat misses a ruling | No. They were found last |
-| 4561, 4562 | `lattice move` on a restored backup reports a false success, or a false damage | No. They were found last |
-| 4065, 4070 | An Ethereum producer can date blocks back. A copy of a running node may not open | Half of 4065 is fixed. 4070 was not tried |
-| 11, 12, 85; 36, 90, 1341, 1601 | As before. The first three are argued to have no fix, and the others are fixed in part | Not in this stage |
+| 4521 | Whole homes that are restored from before a turn can revive a closed epoch, and fork | It now asks the network and the shared folder. Its page argues that the rest has no fix |
+| 4640 | A revival can make a lapsed block final, if every proof of the lapse is lost | Fixed wherever a proof is left. **No test shows the rest** |
+| 4013 | An archive that was down for a day, and has no source, misses blocks | No. Its page argues that a fix is a new feature |
+| rests of 4019, 4020 | A revival frees the place of a block of versions 1 to 3, or one whose chunks or lists are lost | Fixed for other blocks. **No test shows the rests** |
+| rest of 4541 | A standby drops a timed block that its team does not post again | Fixed for a repeat |
+| 4065, 4070 | An Ethereum producer can date blocks back. A copy of a running node may not open | Not in this stage |
+| rests of 4227, 4460 | A producer that bypasses our library; rules by hash alone, just after a follower's start | Not in this stage |
+| 11, 12, 85; 36, 90, 1341, 1601 | As before. The first three are argued to have no fix, and the others are fixed in part | Only 1341, for imports |
 
-Some fixed bugs have a narrow rest, which their pages name and no test shows: 4226 (a kill between a payment's record and its output), 4227 (a producer that bypasses our library), and 4460 (rules by hash alone, just after a follower's start).
+Not reached: old bundles when leavers switch off early, a revival in the middle of a change, a sender that exceeds its keepers' room, and a repeat without `parent`.
 
-**4045 is fixed only in part,** although it was to be fixed first: a burst from 1,024 chains still waits over a minute. We measured that too late to try more, and no test shows it.
-Also open, and losing nothing: 358, 2901 and 4047 (overload), 4035, 4048, 4049, 4052, 4402, 4482, 4560, 4580 and 2983. **4047 has no test,** since the simulator does not show it.
-The review's list also has entries that were only read, such as retired keys at gateways, unauthenticated compiled code, and the bridge's lasting trust in old validators. We did not reach those, and not all are in the known issues.
+## Speed and the limits
+
+[The tables of 500 machines](measurements/version-5-on-500-machines.md) have every run, and what stands in the way.
+
+| aim | outcome |
+|---|---|
+| The reference, 3.0 s | One run met it, and one did not |
+| A third attacking, 10 s | Met, in one run |
+| The target's load, 5 s for each class, and level for five minutes | **Missed** by up to 0.7 s. It was level for the two minutes that we played |
+| The same when a quarter fail, 8 s | **Missed** by far |
+| Why that load once took 19.8 s | It did not show again, and no shortage began. [A model](bugs/bug-2901-fast-chains-fall-behind-on-full-machines.md) gives that picture, and its cause is fixed |
+| 1,024 chains at once, and 800 after an outage, 15 s | Met, in one run each |
+| Throughput, fair shares and quick proofs past the knee | **In part:** see [4047](bugs/bug-4047-less-work-past-the-knee.md), whose rest has no test |
+| The three storms on half of their cores | Met, but only simulated |
+| `second-crash`, `thin-links` | **Still missed** by their small copies. No fix was tried |
+| `cascade-heavy`, lost packets, a thousand validators, the calm wait after a backlog, memory | Not played |
+| One notion of overload | Not reached |
+
+A drill can still run out of open files far past the knee, and no test shows that. Bugs 358, 4048, 4049, 4402 and the new 4700 are open, and lose nothing.
 
 ## Fixed
 
-| where | the review's bugs | found in this stage |
+| where | known before | found in this stage |
 |---|---|---|
-| The gateway's queue and mail | 3031, 4001, 4003, 4005 to 4007, 4028, 4029, 4031, 4037, 4043, 4051 | 4220, 4223, 4225, 4229, 4230, 4300, 4420 to 4424 |
-| Archives, followers and HTTP | 4008, 4009, 4011, 4012, 4024, 4026, 4036, 4041, 4042, and the kind of 4044 | 4221, 4222, 4320 to 4322, 4460 to 4463 |
-| Migrations and revivals | 3032, 4014 to 4018, 4021, 4027, 4030, 4038 | 4240, 4242, 4243, 4247, 4251 to 4253, 4480, 4481 |
-| Turns, keys and moves | | 4241, 4244 to 4246, 4248 to 4250, 4254, 4255, 4400, 4401 |
-| Validators | 4033, 4050, and the locked loop of 4045 | 4200, 4201, 4224 |
-| Payments | | 4226 to 4228 |
-| Ethereum and the verifiers | 4032, 4053 to 4064, 4066 to 4069, 4071 to 4077 | 4360, 4361, 4440, 4441, 4443, 4444 |
+| Gateways | 4002, 4540, 4542 to 4544, 4580, most of 4541 | 4603, 4742, 4743 |
+| Revivals, moves and turns | 4004, 4482, 4520, 4560 to 4562, most of 4019 and 4020 | 4740, 4741, most of 4640 |
+| Validators and the library | 2901, 4035, 4045, 4052 | 4641, 4660, 4680 |
+| Payments, and Ethereum | The rest of 4226 | 4601 |
+| The tests themselves | | 4600, 4602, 4620, 4621 |
 
-The refused work had already fixed 2645, 4010, 4022, 4023, 4025, 4034, 4039, 4040, 4046, and the deadlock of 4044. It had also broken version 4's proofs of a chain's tip, and its letters from idle chains. Both have their old bytes again.
+These rules changed, and the stage's lead read each:
 
-These rules changed, all only in version 5: a chain may pass the others' backlogs in a shortage (4200), a hold ends a turn (4244), an answer to a dismissal is free (4250), an envelope may show 1,024 receipts (4229), and backups alone revive no epoch (4243). `lattice migrate` replays version 4 with today's rules, so **a rule that changes must stay as it was for that version.**
+- [Each open dispute spares a vote in the others](decisions/approval/contradictions.md), among 96 validators or more. The tester could only read it, and one run among 500 played it.
+- A shortage measures the machines anew when it begins, and ends once it holds nobody back (2901).
+- [A revival runs saved blocks](decisions/epochs-and-versions/saved-blocks-in-a-revival.md), and heeds the proof of a lapse. An old queue may take a revived epoch's letters at any time (4004).
 
-On 016863eb, the review's scripts for its worst bugs no longer show them, but for that of 4045. That of 4006 gives no verdict: its block had not ended after two minutes, and it held once with twice that wait.
-Many new Rust tests were never run without their fix, among them some of bugs 4033 and 4045. The scripts of the review, and nearly all new cases, were seen to fail first. Bugs 4075 and 4401 have no test, and 4245, 4249 and 4251 have theirs partly or wholly in the long tier.
+[Batches of signatures](decisions/approval/signatures-in-batches.md) accept what they did before, but now use our own pairing loop around the library's arithmetic.
 
 ## What the fixes cost
 
-- A gateway keeps dropped and replaced bundles, up to 6 GiB. A queue that is longer than its blocks' `max_age_ms` is prepared several times: 49 to 57 s, against 21.
-- A follower whose source is down gives 503 where it gave 410. An Ethereum node that is 10 s behind gives an error, on which viem's wait for a receipt can throw (4442).
-- A new disk rebuilds the chunks from before a revival without help. That is most of a day at full load, by calculation.
-- In a shortage, up to twice the room can be pending while backlogs last.
-- Most fixes were not timed. [A drill before and after](measurements/first-fixes-of-version-5.md) had too few cores, and shows neither a cost nor a gain.
+- **A post's 200 now waits until the block is stored:** about 0.3 s against 0.12, at round trips of 100 ms. This and `--disk-lost` break programs that follow version 4's documents. The changelog has the steps.
+- A revival's shared folder takes about three times the pending bundles, and a hostile slow block can delay it. Nothing was run at full size.
+- In a flood of disputes, an undisputed block gets up to twice the checks. A lone dispute's first round has 58% of the validators, and had 50%.
+- A block that is over 4 s behind its chain's oldest may get no quick proof. A full machine spends CPU on quick votes.
+- Among 16 to 199 validators, a busy one's small messages and syncs wait up to 25 ms. [That lost among 500](decisions/network/a-beat-for-small-messages.md), and its gain in smaller networks rests on one noisy run.
 
-## The testers
+## The tester
 
-All are models, and none had written what it tested.
+One model that had written none of it tested this stage's changes, and found 4740 to 4743. Two lost data, and all four were in or beside the new fixes. Their scripts pass now, and **no tester has met those four fixes, or that of 4603.**
+About 11,000 blocks that had got 200 all became final, through over 120 losses of a gateway's disk. It found the changed rules sound, mostly by reading. It did not try the fixes of 4540, 4541, 4543 and 4544.
 
-| part | finds |
-|---|---|
-| The core | 4200, 4201, and 4224 a second time |
-| Clients, with a record of 113,669 requests under 255 faults | 4220 to 4230. The record also showed 4002, 4003 and 4024. Its checker missed one planted change, so it does not show that promise in the run with liars |
-| The operator's tools | 4240 to 4255, all in the service and turns, which nobody had tested from outside |
-| The first fixes to the queue, with a record of 60,689 requests | 4420 to 4424. Four came with the fix of 4003 |
-| The Ethereum fixes, and the contracts | 4440 to 4444, most from the fixes. Nothing in the contracts |
-| The archive's fixes | 4460 to 4463 |
-| The way from version 4, and the revivals' fixes | 4480 to 4482. Both kinds of upgrade held under load |
-| The later fixes to the queue, with a record of 16,543 requests | 4540 to 4544 |
-| The fixes of payments, turns and moves | 4560 to 4562 |
-
-No tester has met the fixes of 4041, 4050, 4440 to 4444, 4460 to 4463, 4480 and 4481. Those of 4001, 4045, 4051, 4200, 4201, 4220, 4224, 4225, and most of the revivals' and the turns', were only read.
-Leads that nobody followed: read errors on validators' files of untaken messages and of a halt; an import of letters on a full disk; a latecomer's `migrate join` after a further turn; a second `migrate export` with fewer folders; whether `admit` refuses a key that was disabled; and whether honest backers let several interpreted chains begin a shortage.
+Its leads that nobody followed: an import takes a block's earlier ids without a signature; `lattice move` from a backup of the first epoch after a move, a turn and a revival; and a second `rotate` that once brought no turn in 200 s.
+A fourth, that retired keys could prove a lapse to a revival, is wrong: such a proof must be of the stopped epoch.
 
 ## The checks
 
-Version 5's genesis changed every draw, and three checks of the landing tier failed by that. Two tests had relied on their draws. The third was the strategy `unmeasured-chain`, and [a fault of the shortage rule](bugs/bug-4200-a-slow-block-begins-a-shortage.md). The whole landing check then passed on 016863eb. 
-**On 1780e3c0, in a fresh clone, it failed one test:** a new seed showed [bug 4580](bugs/bug-4580-a-lost-rival-is-not-named.md), which is open. The next commit only records that bug and pins its seed as an expected failure. Being another tree, it draws other seeds, so its passing does not mend anything. The whole check was not run on it.
+The whole landing check ran on a merged tree halfway. It failed golden vectors that were not rewritten yet, and showed bug 4660.
 
-[One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading, and [another](measurements/loops-of-real-time-tests.md) the runs and failures of the tests on real time. Several changed tests were merged before their loops had run. The tests that did not change were not looped.
-
-**The long tier was not played,** but for its tests of shortages and overload. Of those, `a_flood_of_disputes_keeps_its_limit_on_a_crowded_host` fails in its control without liars, at 32.6 s against 30. It does so without the new rule too, and we have not found the cause.
+- **Few tests on real time were played twenty times.** Most ran four to six times, and [the table](measurements/loops-of-real-time-tests.md) has the failures. The tests that were ported to `wait=received` were not looped.
+- **One failure is not explained:** `sibling_empty_disk` once stood still for 61 s while its servers were shaken. `outside` once failed on a starved machine, and so did two small drills and the script of 4045.
+- About 1,400 new seeds showed two faults of the simulator, 4620 and 4621. Few ran on the last code. The landing check draws three from the tree's hash, so **any edit draws others:** run it on the very tree that is submitted.
+- [One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading. Two revival cases and the simulator's rule for a damaged disk are milder, and hardly a case meets a post's default wait. The lead read the mended races of 4600 and `exits.rs`, and found them as strict. The other small changes of 4602, and the moved tests of signatures, had no second reader.
+- The control of `a_flood_of_disputes_keeps_its_limit_on_a_crowded_host` is now a test of its own, which is expected to fail (4700).
+- Many new unit tests were never run without their fixes. **The long tier was not played,** but for single cases and acts. It alone has the tests of 4741, and of parts of 4020, 4561 and 4562.
+- The review's scripts that post during an outage and expect 200 now need `wait_ms=0`, and must take 202.
 
 ## What to do next
 
-1. Bug 4580, which can fail a landing check. Bugs 4540 to 4544, and 4002, which changes what a post's 200 means. Then 4561, 4562, 4019, 4020, 4521 and 4013.
-2. The rest of 4045, and the shortage rule: bugs 358, 2901 and 4047, and that control. That rule caused the worst of this stage's finds in the core.
-3. The remaining [tests that may fail by chance](reviews/changed-tests-in-version-5.md#the-ten-that-a-review-expected-to-fail-next), some thousands of new seeds, and the long tier.
+1. New testers for the last fixes, the leads above, and the default wait of a post.
+2. The long tier, which has never passed, and more loops of the landing check, plain and with `cases.py --shaken`.
+3. Bugs 4070, 4065, 4047, 4700, 358, 4048 and 4049, and surplus checks when a quarter fail.
 4. The review's longer list of promises and its checker, which are not in the project yet.
