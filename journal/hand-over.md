@@ -79,7 +79,7 @@ The whole landing check ran on a merged tree halfway. It failed golden vectors t
 - **Few tests on real time were played twenty times.** Most ran four to six times, and [the table](measurements/loops-of-real-time-tests.md) has the failures. The tests that were ported to `wait=received` were not looped.
 - **One failure is not explained:** `sibling_empty_disk` once stood still for 61 s while its servers were shaken. `outside` once failed on a starved machine, and so did two small drills and the script of 4045.
 - About 1,400 new seeds showed two faults of the simulator, 4620 and 4621. Few ran on the last code. The landing check draws three from the tree's hash, so **any edit draws others:** run it on the very tree that is submitted.
-- [One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading. Two revival cases and the simulator's rule for a damaged disk are milder, and hardly a case meets a post's default wait. The lead read the mended races of 4600 and `exits.rs`, and found them as strict. The other small changes of 4602, and the moved tests of signatures, had no second reader.
+- [One page](reviews/changed-tests-in-version-5.md) has each replaced test with its second reading. Two revival cases and the simulator's rule for a damaged disk are milder, and hardly a case meets a post's default wait. The lead read the mended tests of 4600, 4602 and `exits.rs`, and the assertions of the moved tests of signatures, and found them as strict.
 - The control of `a_flood_of_disputes_keeps_its_limit_on_a_crowded_host` is now a test of its own, which is expected to fail (4700).
 - Many new unit tests were never run without their fixes. **The long tier was not played,** but for single cases and acts. It alone has the tests of 4741, and of parts of 4020, 4561 and 4562.
 - The review's scripts that post during an outage and expect 200 now need `wait_ms=0`, and must take 202.
