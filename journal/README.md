@@ -282,6 +282,7 @@ the present. Older files use older words, such as *the log*, *receipt* and *clai
 | [quick-proofs-on-one-machine](measurements/quick-proofs-on-one-machine.md) | Two shortened drills before and after quick proofs. `mixed` waits about half as long and passed two runs of three. `wide-area --slow-start` gains nothing at p99 and still fails. |  |
 | [seats-on-one-machine](measurements/seats-on-one-machine.md) | Version 4 with seats, on one machine |  |
 | [slowest-blocks](measurements/slowest-blocks.md) | A client keeps two of its polls open on a slow link. `second-crash` misses its limit for want of CPU. |  |
+| [small-blocks-on-32-cores](measurements/small-blocks-on-32-cores.md) | Version 5 against version 4 with many small blocks on one machine: a third more past the knee, far more quick proofs, and no higher knee. |  |
 | [the-ethereum-chains-targets](measurements/the-ethereum-chains-targets.md) | The Ethereum chain's targets, at the release |  |
 | [the-gateways-targets](measurements/the-gateways-targets.md) | The gateway's targets, at the release |  |
 | [the-meters-targets](measurements/the-meters-targets.md) | The peaks among 600, the storms and the overloads, each beside its target and its limit. |  |

@@ -28,6 +28,7 @@ Not reached: old bundles when leavers switch off early, a revival in the middle 
 | A third attacking, 10 s | Met, in one run |
 | The target's load, 5 s for each class, and level for five minutes | **Missed** by up to 0.7 s. It was level for the two minutes that we played |
 | The same when a quarter fail, 8 s | **Missed** by far |
+| Twice the knee on 32 cores, and 60% of a burst's p99 | **Missed.** [The knee has not visibly moved,](measurements/small-blocks-on-32-cores.md) and the burst gained 15% in the one quiet pair. Past the knee it does a third more |
 | Why that load once took 19.8 s | It did not show again, and no shortage began. [A model](bugs/bug-2901-fast-chains-fall-behind-on-full-machines.md) gives that picture, and its cause is fixed |
 | 1,024 chains at once, and 800 after an outage, 15 s | Met, in one run each |
 | Throughput, fair shares and quick proofs past the knee | **In part:** see [4047](bugs/bug-4047-less-work-past-the-knee.md), whose rest has no test |
@@ -74,7 +75,8 @@ A fourth, that retired keys could prove a lapse to a revival, is wrong: such a p
 
 ## The checks
 
-The whole landing check ran on a merged tree halfway. It failed golden vectors that were not rewritten yet, and showed bug 4660.
+The whole landing check ran on a merged tree halfway. It failed golden vectors that were not rewritten yet, and showed bug 4660. It passed on 738ed4ba, in a fresh clone, and only documents have changed since.
+On the last fixes of revivals, `revived_from_backups` and `revived_before_arrivals` each passed 20 runs on 18 cores and 20 on two, all beside builds. The 17 other such cases passed five each.
 
 - **Few tests on real time were played twenty times.** Most ran four to six times, and [the table](measurements/loops-of-real-time-tests.md) has the failures. The tests that were ported to `wait=received` were not looped.
 - **One failure is not explained:** `sibling_empty_disk` once stood still for 61 s while its servers were shaken. `outside` once failed on a starved machine, and so did two small drills and the script of 4045.
