@@ -7,6 +7,7 @@ This stage was for the limits and speed, and went on with losses and wrong answe
 
 | bug | what happens | was a fix tried? |
 |---|---|---|
+| 4760 | If all validators are restored from backups and are back within a moment, a running gateway can halt them only after they have forked | No. It was found last. **It can fail the landing check by chance,** and no test shows it reliably |
 | 4521 | Whole homes that are restored from before a turn can revive a closed epoch, and fork | It now asks the network and the shared folder. Its page argues that the rest has no fix |
 | 4640 | A revival can make a lapsed block final, if every proof of the lapse is lost | Fixed wherever a proof is left. **No test shows the rest** |
 | 4013 | An archive that was down for a day, and has no source, misses blocks | No. Its page argues that a fix is a new feature |
@@ -76,6 +77,7 @@ A fourth, that retired keys could prove a lapse to a revival, is wrong: such a p
 ## The checks
 
 The whole landing check ran on a merged tree halfway. It failed golden vectors that were not rewritten yet, and showed bug 4660. It passed on 738ed4ba, in a fresh clone, and only documents have changed since.
+**A second run there, on d9f6499e, failed one case,** which is [bug 4760](bugs/bug-4760-a-short-outage-hides-a-restore.md). The last commit only records that bug, and has not had the whole check.
 On the last fixes of revivals, `revived_from_backups` and `revived_before_arrivals` each passed 20 runs on 18 cores and 20 on two, all beside builds. The 17 other such cases passed five each.
 
 - **Few tests on real time were played twenty times.** Most ran four to six times, and [the table](measurements/loops-of-real-time-tests.md) has the failures. The tests that were ported to `wait=received` were not looped.
@@ -88,7 +90,7 @@ On the last fixes of revivals, `revived_from_backups` and `revived_before_arriva
 
 ## What to do next
 
-1. New testers for the last fixes, the leads above, and the default wait of a post.
+1. Bug 4760. Then new testers for the last fixes, the leads above, and the default wait of a post.
 2. The long tier, which has never passed, and more loops of the landing check, plain and with `cases.py --shaken`.
 3. Bugs 4070, 4065, 4047, 4700, 358, 4048 and 4049, and surplus checks when a quarter fail.
 4. The review's longer list of promises and its checker, which are not in the project yet.

@@ -817,3 +817,4 @@ A bug that is fixed only in part is still open, and is among the [known issues](
 | [4741](bug-4741-a-stored-parent-was-refused.md) | After a revival, a post on a stored parent got 404. | fixed |
 | [4742](bug-4742-an-import-lost-earlier-proofs.md) | An import lost some proofs of an earlier epoch. | fixed |
 | [4743](bug-4743-a-lapse-of-another-hands-block-is-not-kept.md) | A gateway keeps the proof of a lapse only for a block that it delivers. | fixed |
+| [4760](bug-4760-a-short-outage-hides-a-restore.md) | After a very short outage, a running gateway may show restored validators no seal. | **open** |
